@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.base.DigestCases;
@@ -15,10 +16,13 @@ import reach.base.DigestCases;
 /// @param otherLengths the case of any other, which it keeps once it is listed
 /// @param refolded present if a length began to be folded in a new way after households were
 ///   erased, perhaps in another case alone. It is not given over HTTP.
+/// @param lookAlikes the lengths of added IDs that are only about as long as a hash. Their case is
+///   in use, though no hash of that length need be allowed. It is not given over HTTP.
 public record DigestSettings(
     List<Length> lengths,
     DigestCase otherLengths,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean refolded) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean refolded,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> lookAlikes) {
   /// Those of a new cluster.
   public static final DigestSettings NEW = new DigestSettings(List.of(), DigestCase.LOWER);
 
@@ -27,10 +31,11 @@ public record DigestSettings(
 
   public DigestSettings {
     lengths = List.copyOf(lengths);
+    lookAlikes = List.copyOf(Objects.requireNonNullElse(lookAlikes, List.of()));
   }
 
   public DigestSettings(List<Length> lengths, DigestCase otherLengths) {
-    this(lengths, otherLengths, null);
+    this(lengths, otherLengths, null, List.of());
   }
 
   /// The settings for digests that an earlier release stored. They are never folded unasked, since
@@ -65,6 +70,7 @@ public record DigestSettings(
             .sorted(Comparator.comparingInt(Length::length))
             .toList(),
         otherLengths,
-        refolded);
+        refolded,
+        lookAlikes);
   }
 }

@@ -31,9 +31,9 @@ import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
 import reach.wire.FormatLevel;
 
-/// Fills an empty cluster from a backup: the spec, then the names, then each saved group, and last
-/// the erasures of later backups. The manifest notes the groups that are done, so a repeat goes on
-/// from there.
+/// Fills an empty cluster from a backup: the spec, the erasures of later backups, the names, each
+/// saved group, and last any erasures that the place has got meanwhile. The manifest notes the
+/// groups that are done, so a repeat goes on from there.
 final class ClusterRestore {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterRestore.class);
 
@@ -100,7 +100,7 @@ final class ClusterRestore {
     try {
       if (!restore.whole()) {
         if (!restore.counted()) {
-          addPairs(restore);
+          addPairs(restore, !erasures.isEmpty());
         }
         Set<String> taken = later.forEach(newer -> addErasures(newer, restore.origin()));
         submit(() -> new Command.AdvanceRestore(restore.origin(), note(taken)));
@@ -121,8 +121,13 @@ final class ClusterRestore {
     return new Result(state().wholeAt(), backup.snapshot(), pairs, replaced);
   }
 
-  private void addPairs(Restore restore) {
+  private void addPairs(Restore restore, boolean erasing) {
     try {
+      if (erasing) {
+        // These go first, or the pairs of purged households would be in the stores' files again.
+        submit(() -> new Command.AdvanceRestore(restore.origin(), Restore.ERASING));
+        var _ = later.forEach(newer -> addErasures(newer, restore.origin()));
+      }
       addGroups(restore, addNames());
       checkPairs(restore.origin());
     } catch (Refusal refusal) {
@@ -220,12 +225,14 @@ final class ClusterRestore {
             _ -> {});
   }
 
-  /// Later erasures lower the count, so the manifest notes that it was right before them.
+  /// Later erasures lower the count. Then only the nodes that read the saved groups can check it
+  /// exactly.
   private void checkPairs(long origin) {
     long pairs = countPairs();
     // A gateway that stood in for this one may have got that far.
     var _ = job.insist(manifest::head);
-    if (pairs != backup.pairs() && !state().counted()) {
+    boolean lowered = pairs < backup.pairs() && state().loadedGroups().contains(Restore.ERASING);
+    if (pairs != backup.pairs() && !lowered && !state().counted()) {
       throw new Refusal(
           Reason.CONFLICT,
           "the cluster has %s pairs, but the backup lists %s"

@@ -3,6 +3,7 @@ package reach.backup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import reach.archive.Archive;
@@ -52,11 +53,14 @@ public final class GroupRestore {
   private final Host host;
   private final ManifestClient manifest;
   private final Log blocks;
+  private final BooleanSupplier diskIsFailing;
   private final SendWindow window;
   private final Path folders;
   private final PlaceTurns turns = new PlaceTurns();
 
-  private GroupRestore(Host host, ManifestClient manifest, Log blocks) {
+  private GroupRestore(
+      Host host, ManifestClient manifest, Log blocks, BooleanSupplier diskIsFailing) {
+    this.diskIsFailing = diskIsFailing;
     this.manifest = manifest;
     this.host = host;
     this.blocks = blocks;
@@ -64,9 +68,10 @@ public final class GroupRestore {
     folders = new ReplicaFolders(host.disk(), host.config().data()).restoring();
   }
 
-  public static void serve(Host host, Jobs jobs, ManifestClient manifest, Log blocks)
+  public static void serve(
+      Host host, Jobs jobs, ManifestClient manifest, Log blocks, BooleanSupplier diskIsFailing)
       throws IOException {
-    var restore = new GroupRestore(host, manifest, blocks);
+    var restore = new GroupRestore(host, manifest, blocks, diskIsFailing);
     host.disk().delete(restore.folders);
     jobs.serveWatched(METHOD, Request.class, restore::load);
   }
@@ -107,17 +112,24 @@ public final class GroupRestore {
                 .formatted(Words.grouped(saved.bytes())));
       }
       saved.fetch(archive, folder, job::check);
-      job.leavePlace();
+      job.leavePlace(diskIsFailing);
       IntUnaryOperator numbers =
           segments == null ? IntUnaryOperator.identity() : Renumbering.read(segments);
-      new SnapshotExport(
-              numbers,
-              host.config().sharding(),
-              Runtime.getRuntime().maxMemory(),
-              pace.mostInARound(),
-              slices -> append(slices, request, pace, job))
-          .run(folder, saved.identity(), request.snapshot(), segments != null);
+      long pairs =
+          new SnapshotExport(
+                  numbers,
+                  host.config().sharding(),
+                  Runtime.getRuntime().maxMemory(),
+                  pace.mostInARound(),
+                  slices -> append(slices, request, pace, job))
+              .run(folder, saved.identity(), request.snapshot(), segments != null);
       if (segments != null) {
+        if (pairs != request.group().pairs()) {
+          throw new Refusal(
+              Reason.CONFLICT,
+              "a saved group has %s pairs, but the backup lists %s"
+                  .formatted(Words.grouped(pairs), Words.grouped(request.group().pairs())));
+        }
         var change = ChangeRequest.restoringDetails(request.origin());
         new DetailExport(
                 numbers,

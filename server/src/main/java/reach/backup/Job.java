@@ -2,6 +2,7 @@ package reach.backup;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -26,7 +27,7 @@ final class Job {
   private volatile boolean answered;
   private volatile Deadline nextStep;
   private volatile Deadline lease;
-  private volatile boolean leftPlace;
+  private volatile BooleanSupplier mayHang = () -> true;
   private volatile boolean stopped;
   private volatile String progress = "starting";
 
@@ -46,12 +47,13 @@ final class Job {
 
   /// Whether one step has taken far too long, as on a mount that hangs.
   boolean hasStalled() {
-    return !leftPlace && nextStep.passed();
+    return nextStep.passed() && mayHang.getAsBoolean();
   }
 
-  /// Says that the rest of the work reads no place, and that its steps may be long.
-  void leavePlace() {
-    leftPlace = true;
+  /// Says that the rest of the work reads no place, and that its steps may be long. One then counts
+  /// as stalled only while the node's own disk is failing.
+  void leavePlace(BooleanSupplier diskIsFailing) {
+    mayHang = diskIsFailing;
   }
 
   /// Lets go of something as soon as the job is abandoned, which a thread that hangs cannot.

@@ -6,6 +6,7 @@ import reach.api.DigestSettings;
 import reach.base.DigestCases;
 import reach.base.IdRules;
 import reach.manifest.DigestUse;
+import reach.wire.FormatLevel;
 
 /// Puts one batch's digests and UUIDs in the cluster's case, and notes what it did, so that the
 /// catalog can refuse the batch if the settings have changed meanwhile. Not thread-safe.
@@ -23,6 +24,7 @@ final class DigestFolder {
   private long folded;
   private long added;
   private long checked;
+  private long lookAlikes;
   private final OtherSpellings spellings = new OtherSpellings();
 
   /// @param lastRead the settings as this gateway last read them
@@ -51,8 +53,12 @@ final class DigestFolder {
     if (targets[kind] > 1) {
       IdRules.putInCase(targets[kind] - 1, bytes, from, length);
     }
-    if (!removes && (added >>> shift & 1) == 0 && showsItsLength(bytes, from, length)) {
-      added |= 1L << shift;
+    if (!removes && (added >>> shift & 1) == 0) {
+      if (showsItsLength(bytes, from, length)) {
+        added |= 1L << shift;
+      } else {
+        lookAlikes |= 1L << shift;
+      }
     }
   }
 
@@ -63,7 +69,10 @@ final class DigestFolder {
             new DigestCases(kept),
             new DigestCases(folded),
             new DigestCases(added),
-            checked == 0 ? null : new DigestCases(checked));
+            checked == 0 ? null : new DigestCases(checked),
+            lookAlikes == 0 || FormatLevel.current() < FormatLevel.SECOND
+                ? null
+                : new DigestCases(lookAlikes));
     var _ = use.judge(settings).orRefuse();
     return use;
   }

@@ -24,13 +24,15 @@ import reach.base.Reason;
 /// @param added the lengths of those that are added
 /// @param checked the lengths whose other spellings were looked for among the erased households, if
 ///   any. Settings that are [DigestSettings#refolded] need that.
+/// @param lookAlikes see [DigestSettings#lookAlikes]; absent before format level 8
 public record DigestUse(
     DigestCases kept,
     DigestCases folded,
     DigestCases added,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases checked) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases checked,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases lookAlikes) {
   static final DigestUse NONE =
-      new DigestUse(DigestCases.NONE, DigestCases.NONE, DigestCases.NONE, null);
+      new DigestUse(DigestCases.NONE, DigestCases.NONE, DigestCases.NONE, null, null);
 
   public static final String JUST_SET =
       "the case of the cluster's digests has just been set; send this again";
@@ -64,12 +66,17 @@ public record DigestUse(
   }
 
   public DigestUse union(DigestUse other) {
-    DigestCases either =
-        checked == null
-            ? other.checked
-            : other.checked == null ? checked : checked.union(other.checked);
     return new DigestUse(
-        kept.union(other.kept), folded.union(other.folded), added.union(other.added), either);
+        kept.union(other.kept),
+        folded.union(other.folded),
+        added.union(other.added),
+        union(checked, other.checked),
+        union(lookAlikes, other.lookAlikes));
+  }
+
+  private static @Nullable DigestCases union(
+      @Nullable DigestCases one, @Nullable DigestCases other) {
+    return one == null ? other : other == null ? one : one.union(other);
   }
 
   /// Refuses as `MALFORMED` what only an operator can allow, and as `STALE` what was hashed under

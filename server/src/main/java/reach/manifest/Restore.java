@@ -22,6 +22,10 @@ public record Restore(String backup, long origin, List<Integer> loadedGroups, lo
   /// Noted like a group, once the cluster's count of pairs has matched the backup's.
   public static final int COUNTED = -1;
 
+  /// Noted like a group, before the erasures of later backups are added ahead of the pairs. It is
+  /// the [#erasuresNote] of none, which nothing looks for.
+  public static final int ERASING = erasuresNote(0);
+
   private static final long ORIGIN_SPACING = 1L << 40;
 
   /// Origins stay below 2^53, past which JavaScript cannot hold a snapshot's number.

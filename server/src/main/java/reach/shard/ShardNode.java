@@ -276,6 +276,11 @@ public final class ShardNode implements AutoCloseable {
     manager.noteLostBlocks(through);
   }
 
+  /// Never blocks.
+  public boolean diskIsFailing() {
+    return probe.isFailing();
+  }
+
   @Override
   public void close() {
     stream.close();

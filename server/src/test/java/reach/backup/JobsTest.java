@@ -171,7 +171,7 @@ class JobsTest {
     Path hung = temp.resolve("hung");
     Path pipe = Files.createDirectories(hung.resolve("chunks/00")).resolve(chunk.sha256());
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
-    GroupRestore.serve(host, jobs, null, null);
+    GroupRestore.serve(host, jobs, null, null, () -> false);
     try {
       assertThatThrownBy(() -> restore(hung, chunk)).hasMessageContaining("may hang");
       assertThatThrownBy(() -> restore(temp.resolve("other"), chunk))
@@ -193,6 +193,17 @@ class JobsTest {
     Runnable betweenPolls =
         () -> assertThat(skippedNanos.addAndGet(Job.LEASE.toNanos() / 2)).isLessThan(limit);
     var _ = jobs.call(config.self(), GroupRestore.METHOD, request, Boolean.class, betweenPolls);
+  }
+
+  @Test
+  void aLongStepOnTheNodesOwnDiskHasStalledOnlyIfThatDiskFails() {
+    var failing = new AtomicBoolean();
+    var job = new Job(scheduler);
+    job.leavePlace(failing::get);
+    skippedNanos.addAndGet(Job.STALL.toNanos());
+    assertThat(job.hasStalled()).isFalse();
+    failing.set(true);
+    assertThat(job.hasStalled()).isTrue();
   }
 
   @Test

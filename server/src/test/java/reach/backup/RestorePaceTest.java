@@ -128,7 +128,8 @@ class RestorePaceTest {
   void aRestoreSendsARoundAndThenWaitsForTheNextCount(@TempDir Path dir) throws IOException {
     hear(32_000);
     var place = new Location(dir.resolve("place").toString(), null);
-    var group = new Backup.Group("n0", saved(5_000, dir.resolve("store"), place), 1, 1, List.of());
+    var group =
+        new Backup.Group("n0", saved(5_000, dir.resolve("store"), place), 5_000, 1, List.of());
     var segments = new Renumbering(_ -> new int[] {0});
     segments.add(List.of("a"));
     var byRound = new TreeMap<Integer, Integer>();
@@ -153,7 +154,7 @@ class RestorePaceTest {
             60);
     var node = new Host(own, host.transport(), host.meters(), scheduler, host.disk());
     try (var jobs = new Jobs(node)) {
-      GroupRestore.serve(node, jobs, manifest, log);
+      GroupRestore.serve(node, jobs, manifest, log, () -> false);
       var request = new GroupRestore.Request(place, group, 1, 1, segments.toBytes());
       var _ = jobs.call(own.self(), GroupRestore.METHOD, request, Boolean.class, () -> {});
     }

@@ -356,6 +356,16 @@ class DigestCaseTest extends WithGateway {
     json(force("lower"), 200);
   }
 
+  @Test
+  void theCaseOfIdsThatAreOnlyAsLongAsAHashIsInUseToo() {
+    apply(new Envelope(0, new Command.Found("first")));
+    json(add("", DEVICE + "-0a1"), 200);
+    server.machine.restore(server.machine.save());
+    assertThat(problem(set(40, "upper"), 409)).contains("--force");
+    json(add("", DIGEST), 200);
+    json(set(40, "lower"), 200);
+  }
+
   private void refoldAfterErasing(String household) {
     apply(new Envelope(0, new Command.Found("first")));
     json(set(64, "as_written"), 200);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
@@ -54,17 +55,19 @@ public record SnapshotExport(
   /// opened for a range of buckets at a time, whose households take about a 16th of the heap.
   ///
   /// @param withPairs false for the erasures alone
-  public void run(Path folder, String identity, long snapshot, boolean withPairs)
+  /// @return how many pairs it has added
+  public long run(Path folder, String identity, long snapshot, boolean withPairs)
       throws IOException {
     long atOnce = heapBytes / 16 / SharedHeap.HOUSEHOLD_BYTES;
-    run(folder, identity, snapshot, withPairs, atOnce);
+    return run(folder, identity, snapshot, withPairs, atOnce);
   }
 
-  public void run(
+  public long run(
       Path folder, String identity, long snapshot, boolean withPairs, long householdsAtOnce)
       throws IOException {
     long eachBucket = mostHouseholdsIn(folder) / BUCKETS;
     var dated = new RoaringBitmap();
+    var pairs = new LongAdder();
     for (int first = 0, end; first < BUCKETS; first = end) {
       end = first + Math.clamp(householdsAtOnce / (eachBucket + 1), 1, BUCKETS - first);
       try (LsmStore store = LsmStore.openBuckets(folder, identity, first, end);
@@ -72,18 +75,21 @@ public record SnapshotExport(
         SavedErasures.pages(store.erased(snapshot)).forEachOrdered(this::erase);
         if (withPairs) {
           dated = first == 0 ? store.datedSegments(snapshot) : dated;
-          addAll(reader, dated);
+          addAll(reader, dated, pairs);
           // Days are kept in the order of lists.
           var export = new DatedExport(sharding, batchPairs(), changes);
           DaySink sink =
-              (segment, number, day) ->
-                  export.add(household(reader, number), segments.applyAsInt(segment), day);
+              (segment, number, day) -> {
+                pairs.increment();
+                export.add(household(reader, number), segments.applyAsInt(segment), day);
+              };
           store.readDays(snapshot, dated.toArray(), first, end, sink);
           export.flush();
         }
         eachBucket = store.householdNumbers() / (end - first);
       }
     }
+    return pairs.sum();
   }
 
   private static long mostHouseholdsIn(Path folder) throws IOException {
@@ -108,7 +114,7 @@ public record SnapshotExport(
   }
 
   /// Adds the pairs of all segments but the dated ones.
-  private void addAll(SnapshotReader reader, RoaringBitmap dated) {
+  private void addAll(SnapshotReader reader, RoaringBitmap dated, LongAdder added) {
     var households = new IntArrayList();
     long pairs = 0;
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
@@ -116,7 +122,7 @@ public record SnapshotExport(
         int household = HouseholdNumbers.of(bucket, ordinal);
         int degree = reader.degree(household);
         if (pairs + degree > batchPairs()) {
-          add(reader, households.toIntArray(), dated);
+          add(reader, households.toIntArray(), dated, added);
           households.clear();
           pairs = 0;
         }
@@ -124,10 +130,10 @@ public record SnapshotExport(
         pairs += degree;
       }
     }
-    add(reader, households.toIntArray(), dated);
+    add(reader, households.toIntArray(), dated, added);
   }
 
-  private void add(SnapshotReader reader, int[] households, RoaringBitmap dated) {
+  private void add(SnapshotReader reader, int[] households, RoaringBitmap dated, LongAdder added) {
     reader.rows(
         households,
         (keys, all) -> {
@@ -136,6 +142,7 @@ public record SnapshotExport(
             keys[count] = keys[i];
             count += dated.contains(PairKeys.minor(keys[i])) ? 0 : 1;
           }
+          added.add(count);
           // One household's row can be longer than the log's largest batch.
           for (int from = 0; from < count; from += batchPairs()) {
             add(reader, keys, from, Math.min(count, from + batchPairs()));

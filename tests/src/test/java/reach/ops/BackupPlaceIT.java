@@ -25,6 +25,10 @@ import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
+import reach.store.file.Frames;
+import reach.store.file.StoreFile;
+import reach.store.log.LogEntry;
+import reach.store.log.LogFormat;
 import tools.jackson.databind.JsonNode;
 
 /// What a place must never do: take a backup that is not in it, or undo what its backups hold.
@@ -87,6 +91,9 @@ class BackupPlaceIT extends WithCluster {
     run("restore", "--from", place, "--snapshot", older).succeeded();
     assertThat(run("restore", "--from", place, "--snapshot", older).succeeded())
         .contains("the 1 pairs");
+    assertThat(loggedChanges())
+        .as("the erased pair is not added and removed again")
+        .isLessThanOrEqualTo(1);
     ingest("a");
     assertThat(count("a")).isOne();
   }
@@ -318,6 +325,31 @@ class BackupPlaceIT extends WithCluster {
     run("drain", gateways.getFirst().name()).succeeded();
     kill(members.indexOf(gateways.getLast()));
     assertThat(run("backup", "--to", temp.resolve("place")).succeeded()).contains("2 pairs");
+  }
+
+  /// How many changes of pairs the replicas' logs hold.
+  private long loggedChanges() throws Exception {
+    long changes = 0;
+    try (Stream<Path> paths = Files.walk(data(0).resolve("shards"))) {
+      for (StoreFile file : paths.flatMap(path -> StoreFile.at(path).stream()).toList()) {
+        if (file.kind() == StoreFile.Kind.LOG) {
+          changes += changesIn(file);
+        }
+      }
+    }
+    return changes;
+  }
+
+  private static long changesIn(StoreFile log) throws Exception {
+    long changes = 0;
+    try (var frames = new Frames(log, 0, Files.size(log.path()))) {
+      while (frames.hasNext()) {
+        for (LogEntry entry : new LogFormat().read(frames.next())) {
+          changes += entry instanceof LogEntry.Changed changed ? changed.lists().length : 0;
+        }
+      }
+    }
+    return changes;
   }
 
   private void startAfresh() throws Exception {

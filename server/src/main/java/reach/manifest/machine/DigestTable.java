@@ -2,7 +2,9 @@ package reach.manifest.machine;
 
 import static reach.base.Checks.require;
 
+import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
@@ -45,7 +47,8 @@ final class DigestTable {
         "length must be a multiple of 4 from %d to %d"
             .formatted(DigestCases.SHORTEST, DigestCases.LONGEST));
     DigestCase current = settings.caseOf(length);
-    if (settings.lists(length) && current != replacing && !keepsFingerprints(current, chosen)) {
+    boolean inUse = settings.lists(length) || settings.lookAlikes().contains(length);
+    if (inUse && current != replacing && !keepsFingerprints(current, chosen)) {
       throw new Refusal(
           Reason.CONFLICT,
           ("the case of length %d is %s, and with %s the households that are stored could count twice;"
@@ -54,7 +57,9 @@ final class DigestTable {
     }
     settings = settings.with(length, chosen);
     if (erased && DigestUse.foldsAnew(current, chosen)) {
-      settings = new DigestSettings(settings.lengths(), settings.otherLengths(), true);
+      settings =
+          new DigestSettings(
+              settings.lengths(), settings.otherLengths(), true, settings.lookAlikes());
     }
   }
 
@@ -89,6 +94,13 @@ final class DigestTable {
       staged.put(stage.load(), use);
     } else {
       use.added().lengths().forEach(each -> settings = settings.with(each, settings.caseOf(each)));
+      if (use.lookAlikes() != null) {
+        var all = new TreeSet<>(settings.lookAlikes());
+        all.addAll(use.lookAlikes().lengths());
+        settings =
+            new DigestSettings(
+                settings.lengths(), settings.otherLengths(), settings.refolded(), List.copyOf(all));
+      }
     }
   }
 
