@@ -49,7 +49,7 @@ public final class CheckCommand implements Callable<Integer> {
     NodeConfig config = NodeFile.load(folder);
     require(Files.isDirectory(config.data()), config.data() + " does not exist");
     PrintWriter out = spec.commandLine().getOut();
-    try (var _ = FolderLock.take(config.data(), Duration.ZERO)) {
+    try (var _ = FolderLock.share(config.data())) {
       report("history", () -> IncarnationTracker.verify(config));
       if (config.self().has(Role.CATALOG) || Voter.hasFiles(config)) {
         report("catalog", () -> Voter.verify(config));

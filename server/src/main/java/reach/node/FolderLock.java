@@ -1,5 +1,6 @@
 package reach.node;
 
+import java.nio.file.NoSuchFileException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -17,6 +18,7 @@ import reach.runtime.Timing;
 
 /// Keeps other processes out of a folder. The system releases it if its holder dies.
 public final class FolderLock implements Closeable {
+  private static final String NAME = "lock";
 
   private final FileChannel file;
 
@@ -26,10 +28,22 @@ public final class FolderLock implements Closeable {
 
   /// @param timeout how long to wait for the holder, which may be on its way out
   public static FolderLock take(Path folder, Duration timeout) throws IOException {
-    Deadline deadline = Deadline.after(timeout);
-    FileChannel file = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+    return lock(FileChannel.open(folder.resolve(NAME), CREATE, WRITE), false, folder, timeout);
+  }
+
+  /// For a reader, which writes nothing. Nobody holds a folder that has no lock file.
+  public static Closeable share(Path folder) throws IOException {
     try {
-      while (!tryLock(file)) {
+      return lock(FileChannel.open(folder.resolve(NAME)), true, folder, Duration.ZERO);
+    } catch (NoSuchFileException _) {
+      return () -> {};
+    }
+  }
+
+  private static FolderLock lock(FileChannel file, boolean shared, Path folder, Duration timeout) throws IOException {
+    Deadline deadline = Deadline.after(timeout);
+    try {
+      while (!tryLock(file, shared)) {
         if (deadline.passed()) {
           throw new Refusal(Reason.CONFLICT, folder + " is in use by another process");
         }
@@ -42,9 +56,9 @@ public final class FolderLock implements Closeable {
     }
   }
 
-  private static boolean tryLock(FileChannel file) throws IOException {
+  private static boolean tryLock(FileChannel file, boolean shared) throws IOException {
     try {
-      return file.tryLock() != null;
+      return file.tryLock(0, Long.MAX_VALUE, shared) != null;
     } catch (OverlappingFileLockException _) {
       return false;
     }

@@ -97,6 +97,7 @@ public final class ManifestClient implements ManifestReader {
   private volatile Deadline tokensExpiry;
   private volatile Deadline contactExpiry;
   private volatile long leaderHeardNanos;
+  private volatile boolean heardLeader;
   private volatile boolean hadOutcome;
   private volatile Optional<String> lostQuorum = Optional.empty();
 
@@ -467,12 +468,18 @@ public final class ManifestClient implements ManifestReader {
     view.filter(v -> v.version() > layout.view().version()).ifPresent(v -> layout = layout.with(v));
     progress = progress.latest(seen);
     newest.raise(seen.snapshot());
+    heardLeader = true;
     leaderHeardNanos = scheduler.clock().nanos();
   }
 
   /// The time since the last heartbeat or commit, or since this client was made.
   public Duration leaderSilence() {
     return Duration.ofNanos(scheduler.clock().nanos() - leaderHeardNanos);
+  }
+
+  /// As [#leaderSilence], but endless until the first is heard. A start is no sign of a leader.
+  public double leaderSilenceSeconds() {
+    return heardLeader ? leaderSilence().toMillis() / 1e3 : Double.POSITIVE_INFINITY;
   }
 
   /// False once the leader has been silent for longer than an election or a slow round explains.

@@ -1,5 +1,7 @@
 package reach.manifest.client;
 
+import reach.manifest.Progress;
+import reach.manifest.Bulletin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -32,6 +34,13 @@ class QuorumTest {
     voters.set(new VoterSet(1, nodes.subList(0, 4), null, null));
     assertThat(manifest.lacksQuorum(Set.of("n0"))).isFalse();
     assertThat(manifest.lacksQuorum(Set.of("n0", "n3"))).isTrue();
+  }
+
+  @Test
+  void aNodeThatHasJustStartedDoesNotReportThatItHeardALeader() {
+    assertThat(manifest.leaderSilenceSeconds()).isInfinite();
+    manifest.hear(new Bulletin("n0", Progress.START, 0, List.of(), false, null, null));
+    assertThat(manifest.leaderSilenceSeconds()).isFinite();
   }
 
   @Test
