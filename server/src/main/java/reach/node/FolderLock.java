@@ -1,6 +1,5 @@
 package reach.node;
 
-import java.nio.file.NoSuchFileException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -8,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -40,7 +40,8 @@ public final class FolderLock implements Closeable {
     }
   }
 
-  private static FolderLock lock(FileChannel file, boolean shared, Path folder, Duration timeout) throws IOException {
+  private static FolderLock lock(FileChannel file, boolean shared, Path folder, Duration timeout)
+      throws IOException {
     Deadline deadline = Deadline.after(timeout);
     try {
       while (!tryLock(file, shared)) {

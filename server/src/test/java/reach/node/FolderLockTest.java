@@ -25,7 +25,8 @@ class FolderLockTest {
       assertThatThrownBy(() -> FolderLock.share(folder)).hasMessageContaining("in use");
     }
     try (var _ = FolderLock.share(folder)) {
-      assertThatThrownBy(() -> FolderLock.take(folder, Duration.ZERO)).hasMessageContaining("in use");
+      assertThatThrownBy(() -> FolderLock.take(folder, Duration.ZERO))
+          .hasMessageContaining("in use");
     }
   }
 }

@@ -1,7 +1,6 @@
 package reach.faults;
 
 import static java.util.stream.Collectors.toMap;
-import static reach.sketch.SketchSpec.SOLVER_VERSION;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +28,7 @@ final class Nemesis {
   private final List<String> added = new ArrayList<>();
   private final List<String> drained = new ArrayList<>();
   private final Map<String, Integer> solvers = new HashMap<>();
+  private int firstSolver;
   private Dice dice;
   private int sleepers;
 
@@ -73,6 +73,10 @@ final class Nemesis {
 
   /// Restarts nodes on a build, one at a time.
   void roll(String launcher, List<String> nodes) throws Exception {
+    if (solvers.isEmpty()) {
+      String spec = cluster.urls().getFirst() + "/v1/sketch-specs/current";
+      firstSolver = cluster.http().get(spec).required("solver").asInt();
+    }
     cluster.useBuild(launcher);
     for (String node : nodes) {
       recordSolvers(List.of());
@@ -83,7 +87,7 @@ final class Nemesis {
             recordSolvers(List.of(node));
             cluster.kill(dice.victim(node));
           });
-      solvers.put(node, SOLVER_VERSION + (launcher.equals(LocalCluster.LAUNCHER) ? 0 : 1));
+      solvers.put(node, firstSolver + (launcher.equals(LocalCluster.LAUNCHER) ? 0 : 1));
     }
     recordSolvers(List.of());
   }
@@ -92,7 +96,7 @@ final class Nemesis {
     Map<String, Integer> byUrl =
         cluster.withRole("gateway").stream()
             .filter(node -> !restarting.contains(node))
-            .collect(toMap(cluster::url, node -> solvers.getOrDefault(node, SOLVER_VERSION)));
+            .collect(toMap(cluster::url, node -> solvers.getOrDefault(node, firstSolver)));
     workload.history().add(new Event.Solvers(workload.history().now(), byUrl));
   }
 

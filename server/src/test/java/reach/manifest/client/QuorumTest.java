@@ -1,7 +1,5 @@
 package reach.manifest.client;
 
-import reach.manifest.Progress;
-import reach.manifest.Bulletin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,7 +9,9 @@ import reach.cluster.KnownVoters;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.VoterSet;
+import reach.manifest.Bulletin;
 import reach.manifest.Configs;
+import reach.manifest.Progress;
 import reach.names.MemoryCatalog;
 import reach.rpc.LocalNetwork;
 import reach.runtime.Hedgers;
