@@ -21,6 +21,10 @@ import reach.manifest.Command;
 ///
 /// @param request of the kind `REMOVES`
 record ListingChange(BlockParts parts, ChangeRequest request) {
+  ListingChange unlessAddedSince(long mark) {
+    return new ListingChange(parts, request.unlessAddedSince(mark));
+  }
+
   /// @param listing catches up with the names, and makes the change from them
   static Saved save(
       Supplier<ListingChange> listing,

@@ -60,11 +60,10 @@ record LoadCommit(
         deadline);
   }
 
-  /// The commit, on condition that no pairs have been added since a mark.
-  ListingChange asOf(long mark, Backend backend, Idempotency idempotency, Deadline deadline) {
-    ListingChange change =
-        emptying(ChosenSegments.find(emptied, backend, deadline).numbers(), backend, idempotency);
-    return new ListingChange(change.parts(), change.request().unlessAddedSince(mark));
+  /// By the names that are committed now.
+  ListingChange listed(Backend backend, Idempotency idempotency, Deadline deadline) {
+    return emptying(
+        ChosenSegments.find(emptied, backend, deadline).numbers(), backend, idempotency);
   }
 
   private ListingChange emptying(RoaringBitmap chosen, Backend backend, Idempotency idempotency) {

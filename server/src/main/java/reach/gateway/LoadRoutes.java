@@ -116,6 +116,8 @@ record LoadRoutes(
     /// What the last attempt keeps beside its key.
     private long figure;
 
+    private int attempts;
+
     Committing(long load, boolean allowShrink, Exchange exchange, Idempotency idempotency) {
       this.load = load;
       this.allowShrink = allowShrink;
@@ -139,15 +141,19 @@ record LoadRoutes(
           size.pairs(), idempotency, deadline, () -> LoadCommit.retrying(this::attempt, deadline));
     }
 
-    /// The guard goes by the segments' sizes, so no add may come between it and the commit.
+    /// The guard goes by the segments' sizes, so no add should come between it and the commit. A
+    /// fence lets those of its own turn pass. It yields to them only once, or all the commits of a
+    /// turn would make each other start over.
     private Saved attempt() {
       if (allowShrink) {
         return checked(judge(load, deadline)).append(backend, idempotency, deadline);
       }
+      boolean yields = attempts++ == 0;
       Supplier<ListingChange> guarded =
           () -> {
             Outcome judged = judge(load, deadline);
-            return checked(judged).asOf(judged.number(), backend, idempotency, deadline);
+            ListingChange commit = checked(judged).listed(backend, idempotency, deadline);
+            return yields ? commit.unlessAddedSince(judged.number()) : commit;
           };
       return ListingChange.save(guarded, backend, idempotency, deadline);
     }

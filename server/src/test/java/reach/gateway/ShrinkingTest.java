@@ -7,10 +7,16 @@ import static reach.gateway.TestGateway.problem;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import reach.base.Deadline;
+import reach.log.BlockParts;
+import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.runtime.Versioned;
@@ -48,12 +54,16 @@ class ShrinkingTest extends WithStores {
     return json(server.get("/v1/loads/" + load), 200);
   }
 
-  private HttpResponse<String> commitAfter(Runnable lastMoment) {
+  private void beforeNextAppend(Runnable lastMoment) {
     server.beforeAppend =
         () -> {
           server.beforeAppend = () -> {};
           lastMoment.run();
         };
+  }
+
+  private HttpResponse<String> commitAfter(Runnable lastMoment) {
+    beforeNextAppend(lastMoment);
     return server.post("/v1/loads/" + load + "/commit", "");
   }
 
@@ -108,6 +118,40 @@ class ShrinkingTest extends WithStores {
     stage("web/bikes", 7_000, 0);
     assertThat(problem(commitAfter(() -> change("/v1/batches", rows("web/bikes", 2 * SIZE))), 409))
         .contains("20,000 pairs");
+  }
+
+  @Test
+  void soAreThoseOfABatchThatSharesItsTurn() {
+    stage("web/bikes", 7_000, 0);
+    problem(commitAfter(waiting("web/bikes", 2 * SIZE)), 409);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a commit yields to its own turn once",
+      withExceptions = AssertionError.class)
+  void soAreThoseOfASecondBatchThatSharesItsTurn() {
+    stage("web/bikes", 7_000, 0);
+    Runnable first = waiting("web/boats", 1);
+    Runnable second = waiting("web/bikes", 2 * SIZE);
+    problem(
+        commitAfter(
+            () -> {
+              first.run();
+              beforeNextAppend(second);
+            }),
+        409);
+  }
+
+  /// Returns what commits a batch that the catalog has long known of, and that so bars no fence.
+  private Runnable waiting(String segment, int households) {
+    change("/v1/batches", rows(segment, households));
+    BlockParts parts = server.blocks.getLast();
+    change("/v1/deletions", "{'segments': ['%s']}".formatted(segment));
+    var request = new ChangeRequest(null, null, List.of(ChangeRequest.Kind.ADDS), null, null);
+    Deadline deadline = Deadline.after(Duration.ofMinutes(5));
+    return () ->
+        server.backend.blocks().append(parts, request.waitingSince(0), () -> false, deadline);
   }
 
   @Test
