@@ -166,6 +166,8 @@ public final class Harness {
               names = "--roll",
               description = "Begins with a rolling upgrade to a build made for it.")
           boolean roll,
+      @Option(names = "--roll-from", description = "Begins with a rolling upgrade from this launcher's release.")
+          @Nullable String released,
       @Option(
               names = "--replace-voters",
               defaultValue = "0",
@@ -181,12 +183,13 @@ public final class Harness {
     Path file = dir.resolve("history.jsonl");
     List<Mishap> mishaps = chosen == null ? Mishap.possible() : chosen;
     int firstPort = port == null ? TestPorts.reserve() : port;
-    String launcher = older == null ? LocalCluster.LAUNCHER : older;
+    String first = released == null ? LocalCluster.LAUNCHER : released;
+    String launcher = older == null ? first : older;
     int groupCount = groups == null ? LocalCluster.usualGroups(nodes, shards) : groups;
     var clocks = new Clocks(dir.resolve("clocks"));
     String[] options = expiry ? new String[] {clocks.option()} : new String[0];
     load.expiry = expiry;
-    String next = roll ? NextBuild.make(dir.resolve("next")) : null;
+    String next = released != null ? LocalCluster.LAUNCHER : roll ? NextBuild.make(dir.resolve("next")) : null;
     try (var cluster =
         new LocalCluster(dir, nodes, shards, groupCount, firstPort, launcher, options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
@@ -199,7 +202,7 @@ public final class Harness {
               workload -> {
                 Nemesis nemesis = new Nemesis(cluster, workload, load.seed);
                 if (next != null) {
-                  nemesis.rollingUpgrade(next, mishaps);
+                  nemesis.rollingUpgrade(first, next, mishaps);
                 }
                 VoterFaults.Twist[] twists = VoterFaults.Twist.values();
                 for (int i = 0; i < replaced; i++) {

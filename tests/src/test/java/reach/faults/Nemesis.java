@@ -105,11 +105,11 @@ final class Nemesis {
     play("RAISE_LEVEL", true, () -> cluster.command("/v1/upgrade", Map.of()));
   }
 
-  /// Rolls to the [NextBuild], back, and forward again with a mishap after each node.
-  void rollingUpgrade(String next, List<Mishap> mishaps) throws Exception {
+  /// Rolls to the next release, back, and forward again with a mishap after each node.
+  void rollingUpgrade(String first, String next, List<Mishap> mishaps) throws Exception {
     long start = workload.history().now();
     roll(next, cluster.names());
-    roll(LocalCluster.LAUNCHER, cluster.names());
+    roll(first, cluster.names());
     for (String node : cluster.names()) {
       roll(next, List.of(node));
       play(mishaps.get(seeds.nextInt(mishaps.size())));
