@@ -117,7 +117,11 @@ final class ClusterRestore {
       }
     }
     long pairs =
-        later.mayExist() || !backup.expiryRules().isEmpty() ? countPairs() : backup.pairs();
+        later.mayExist()
+                || restore.loadedGroups().contains(Restore.ERASING)
+                || !backup.expiryRules().isEmpty()
+            ? countPairs()
+            : backup.pairs();
     return new Result(state().wholeAt(), backup.snapshot(), pairs, replaced);
   }
 

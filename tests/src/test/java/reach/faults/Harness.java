@@ -166,7 +166,9 @@ public final class Harness {
               names = "--roll",
               description = "Begins with a rolling upgrade to a build made for it.")
           boolean roll,
-      @Option(names = "--roll-from", description = "Begins with a rolling upgrade from this launcher's release.")
+      @Option(
+              names = "--roll-from",
+              description = "Begins with a rolling upgrade from this launcher's release.")
           @Nullable String released,
       @Option(
               names = "--replace-voters",
@@ -189,7 +191,10 @@ public final class Harness {
     var clocks = new Clocks(dir.resolve("clocks"));
     String[] options = expiry ? new String[] {clocks.option()} : new String[0];
     load.expiry = expiry;
-    String next = released != null ? LocalCluster.LAUNCHER : roll ? NextBuild.make(dir.resolve("next")) : null;
+    String next =
+        released != null
+            ? LocalCluster.LAUNCHER
+            : roll ? NextBuild.make(dir.resolve("next")) : null;
     try (var cluster =
         new LocalCluster(dir, nodes, shards, groupCount, firstPort, launcher, options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));

@@ -28,6 +28,10 @@ final class Nemesis {
   private final List<String> added = new ArrayList<>();
   private final List<String> drained = new ArrayList<>();
   private final Map<String, Integer> solvers = new HashMap<>();
+
+  /// The one that a roll starts from. The other has the next solver.
+  private String firstBuild = LocalCluster.LAUNCHER;
+
   private int firstSolver;
   private Dice dice;
   private int sleepers;
@@ -87,7 +91,7 @@ final class Nemesis {
             recordSolvers(List.of(node));
             cluster.kill(dice.victim(node));
           });
-      solvers.put(node, firstSolver + (launcher.equals(LocalCluster.LAUNCHER) ? 0 : 1));
+      solvers.put(node, firstSolver + (launcher.equals(firstBuild) ? 0 : 1));
     }
     recordSolvers(List.of());
   }
@@ -108,6 +112,7 @@ final class Nemesis {
   /// Rolls to the next release, back, and forward again with a mishap after each node.
   void rollingUpgrade(String first, String next, List<Mishap> mishaps) throws Exception {
     long start = workload.history().now();
+    firstBuild = first;
     roll(next, cluster.names());
     roll(first, cluster.names());
     for (String node : cluster.names()) {
