@@ -3,6 +3,7 @@ package reach.cli;
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -35,6 +36,7 @@ public final class DeleteCommand implements Callable<Integer> {
   /// The most that one search lists.
   private static final int SEARCH_RESULTS = 1_000;
 
+  private static final int MOST_SEARCHED = 1_000;
   private static final int UNMATCHED_SHOWN = 20;
 
   @Mixin private ConnectionOptions connection;
@@ -133,7 +135,7 @@ public final class DeleteCommand implements Callable<Integer> {
           .filter(prefix -> client.segments(prefix, 1).matches() == 0)
           .forEach(unmatched::add);
       if (!all.segments().isEmpty()) {
-        client.reach(new ReachRequest(all.segments(), Target.EVERYONE, false, When.NOW));
+        unmatched.addAll(unknownAmong(client, all.segments()));
       }
     } catch (Refusal refusal) {
       if (refusal.reason().retryable()) {
@@ -143,6 +145,35 @@ public final class DeleteCommand implements Callable<Integer> {
       unmatched.addAll(refusal.segments());
     }
     return unmatched;
+  }
+
+  /// A count names them all at once. A team's producer may only search, for one at a time, so of a
+  /// long list it checks only the start, or as far as the first that matches.
+  private static List<String> unknownAmong(ReachClient client, List<String> ids) {
+    try {
+      client.reach(new ReachRequest(ids, Target.EVERYONE, false, When.NOW));
+      return List.of();
+    } catch (Refusal refusal) {
+      if (refusal.reason() != Reason.FORBIDDEN) {
+        throw refusal;
+      }
+    }
+    List<String> absent = new ArrayList<>();
+    int searched = 0;
+    for (String id : new LinkedHashSet<>(ids)) {
+      if (searched >= MOST_SEARCHED && absent.size() < searched) {
+        Terminal.note(
+            "only the first %s IDs were checked for a match".formatted(Words.grouped(searched)));
+        break;
+      }
+      searched++;
+      SegmentList found = client.segments(id, SEARCH_RESULTS);
+      if (found.matches() == found.segments().size()
+          && found.segments().stream().noneMatch(each -> each.id().equals(id))) {
+        absent.add(id);
+      }
+    }
+    return absent;
   }
 
   /// Splits what is too much for one deletion. One segment always fits.

@@ -269,6 +269,20 @@ class CommandsTest {
   }
 
   @Test
+  void deleteFindsWhatMatchedNothingWithATokenThatMayNotCount() throws IOException {
+    var segments = new TreeSet<>(List.of("a/10"));
+    Function<FakeGateway.Request, FakeGateway.Reply> gateway =
+        request ->
+            request.uri().equals("/v1/reach")
+                ? new FakeGateway.Reply(403, "{\"detail\":\"no\"}")
+                : deletingTwoAtMost(segments, request);
+    Run run = run(new DeleteCommand(), gateway, "--allow-unknown", "a/1");
+
+    assertThat(run.out()).startsWith("Nothing matched");
+    assertThat(run.err()).contains("no segment matched \"a/1\"");
+  }
+
+  @Test
   void deleteFailsForANameThatTheClusterNeverHadAndDeletesTheOthers() throws IOException {
     var segments = new TreeSet<>(List.of("cars", "kept"));
     Function<FakeGateway.Request, FakeGateway.Reply> gateway =

@@ -8,6 +8,9 @@ import reach.store.engine.state.SharedHeap;
 public final class HeapShares {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
+  /// The limit of [#REQUESTS] while nothing else comes out of it.
+  public static final long MOST_REQUEST_BYTES = HEAP_BYTES / 16 * 10;
+
   /// What the tables of prices take. A gateway has none until a query needs one.
   public static final AtomicLong PRICE_BYTES = new AtomicLong();
 
@@ -25,6 +28,6 @@ public final class HeapShares {
 
   static long requestBytes() {
     return Math.max(
-        HEAP_BYTES / 8, HEAP_BYTES / 16 * 10 - SharedHeap.householdBytes() - PRICE_BYTES.get());
+        HEAP_BYTES / 8, MOST_REQUEST_BYTES - SharedHeap.householdBytes() - PRICE_BYTES.get());
   }
 }

@@ -3,6 +3,7 @@ package reach.gateway;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
 import java.io.ByteArrayInputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -25,6 +26,7 @@ import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.util.BufferUtil;
 import org.jspecify.annotations.Nullable;
 import reach.admission.AdmissionQueue;
+import reach.admission.HeapShares;
 import reach.admission.Offload;
 import reach.api.When;
 import reach.base.Clock;
@@ -152,7 +154,8 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   /// The token as it was sent, since a request gets its place before its token is checked.
   @Override
   public String token() {
-    return String.valueOf(context.header(Header.AUTHORIZATION));
+    String header = String.valueOf(context.header(Header.AUTHORIZATION));
+    return header.substring(header.lastIndexOf(' ') + 1);
   }
 
   /// The name of the token, once it has been checked.
@@ -249,6 +252,17 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
         Limits.CONTROL_BYTES, json -> JsonBody.read(json, shape, caller().scope(), _ -> {}));
   }
 
+  /// Reserves memory for lists of IDs. A queue would admit any amount alone, whatever the heap.
+  void holdLists(long bytes) {
+    if (bytes > HeapShares.MOST_REQUEST_BYTES) {
+      throw new Refusal(
+          Reason.TOO_LARGE,
+          "the request's lists need over %d MiB, which is the limit with this gateway's heap"
+              .formatted(HeapShares.MOST_REQUEST_BYTES >> 20));
+    }
+    reservation.growTo(bytes);
+  }
+
   /// Parses JSON that may hold long lists of IDs.
   <T> T parseLists(IOFunction<InputStream, T> reader) {
     long length = Math.clamp(context.req().getContentLengthLong(), 0, Limits.QUERY_BYTES);
@@ -284,14 +298,7 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   void send(Reply reply) throws IOException {
     endWaiting();
     reply.writeHead(context);
-    OutputStream out = context.res().getOutputStream();
-    byte[] body = reply.body();
-    for (int at = 0; at < body.length; at += CHUNK_BYTES) {
-      int length = Math.min(CHUNK_BYTES, body.length - at);
-      lag.startTransfer();
-      out.write(body, at, length);
-      lag.endTransfer(length);
-    }
+    reply.writer().accept(new ToClient(context.res().getOutputStream()));
   }
 
   @Override
@@ -403,6 +410,26 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
         lag.endTransfer(Math.max(0, count));
       }
     }
+  }
+
+  private final class ToClient extends FilterOutputStream {
+    ToClient(OutputStream out) {
+      super(out);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int count) throws IOException {
+      for (int at = 0; at < count; at += CHUNK_BYTES) {
+        int length = Math.min(CHUNK_BYTES, count - at);
+        lag.startTransfer();
+        out.write(bytes, offset + at, length);
+        lag.endTransfer(length);
+      }
+    }
+
+    /// Jetty ends the response.
+    @Override
+    public void close() {}
   }
 
   private static final class Bounded extends BulkInput {

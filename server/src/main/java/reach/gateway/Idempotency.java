@@ -109,8 +109,7 @@ final class Idempotency {
   JsonBody parseLists(JsonBody.Fields shape) {
     return exchange.parseLists(
         json ->
-            JsonBody.read(
-                digesting(json), shape, exchange.caller().scope(), exchange.reservation()::growTo));
+            JsonBody.read(digesting(json), shape, exchange.caller().scope(), exchange::holdLists));
   }
 
   /// Parses a short JSON object, and digests it on the way.

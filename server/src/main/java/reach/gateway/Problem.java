@@ -9,7 +9,6 @@ import java.util.Locale;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
 
@@ -87,6 +86,6 @@ record Problem(
     if (status == 401) {
       headers.put("WWW-Authenticate", "Bearer");
     }
-    return new Reply(status, headers, Json.write(this));
+    return Reply.json(status, headers, this);
   }
 }

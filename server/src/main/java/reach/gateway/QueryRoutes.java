@@ -24,7 +24,7 @@ record QueryRoutes(Queries queries, ClusterName cluster) {
     refuseInQuery(exchange, Questions.PLAN);
     Scope scope = exchange.caller().scope();
     PlanRequest request =
-        exchange.parseLists(json -> Questions.plan(json, scope, exchange.reservation()::growTo));
+        exchange.parseLists(json -> Questions.plan(json, scope, exchange::holdLists));
     exchange.reservation().growTo((long) request.k() * BYTES_PER_PICK);
     Function<PlanRequest, PlanAnswer> solver =
         question ->
@@ -40,8 +40,7 @@ record QueryRoutes(Queries queries, ClusterName cluster) {
     refuseInQuery(exchange, Questions.REACH);
     ReachRequest request =
         exchange.parseLists(
-            json ->
-                Questions.reach(json, exchange.caller().scope(), exchange.reservation()::growTo));
+            json -> Questions.reach(json, exchange.caller().scope(), exchange::holdLists));
     return Reply.ok(
         solve(
                 exchange,

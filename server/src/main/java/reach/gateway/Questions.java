@@ -117,8 +117,11 @@ final class Questions {
         include.size() <= request.k(),
         "include has " + include.size() + " segments, but k is " + request.k());
     Set<String> included = new HashSet<>();
+    // Words narrow the prefixes, and only the solver knows which segments have them.
     Set<String> prefixes =
-        include.isEmpty() ? Set.of() : new HashSet<>(request.exclude().prefixes());
+        include.isEmpty() || !request.exclude().words().isEmpty()
+            ? Set.of()
+            : new HashSet<>(request.exclude().prefixes());
     for (String id : include) {
       if (!included.add(id)) {
         throw badInclude(id, "more than once");

@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.Selection;
+import reach.api.Target;
+import reach.api.When;
 import reach.base.Scope;
 
 /// Keeps a plan inside a token's scope, by rewriting its selections. The solver then needs to know
@@ -22,7 +24,42 @@ record ScopedPlan(PlanRequest asked, Scope scope) {
     }
     PlanRequest question = narrowed();
     PlanAnswer plan = solver.apply(question);
-    return plan.withQuestion(question).withUnmatched(asWritten(new HashSet<>(plan.unmatched())));
+    Set<String> unmatched = new HashSet<>(plan.unmatched());
+    return plan.withQuestion(question)
+        .withUnmatched(asWritten(unmatched, misread(plan, unmatched, solver)));
+  }
+
+  /// The scope's prefixes that match, and are listed only since an ID or words have the same text.
+  /// A plan with nothing to pick tells them apart.
+  private List<String> misread(
+      PlanAnswer plan, Set<String> unmatched, Function<PlanRequest, PlanAnswer> solver) {
+    List<String> words = Stream.of(candidates(), asked.exclude()).map(Selection::words).toList();
+    List<String> doubtful =
+        scope.prefixes().stream()
+            .filter(unmatched::contains)
+            .filter(own -> words.contains(own) || asked.exclude().segments().contains(own))
+            .toList();
+    if (doubtful.isEmpty()) {
+      return doubtful;
+    }
+    var only = new Selection(doubtful, List.of());
+    var when = new When(plan.snapshot(), null, asked.when().timeoutMs());
+    PlanAnswer alone =
+        solver.apply(
+            new PlanRequest(
+                1,
+                only,
+                only,
+                List.of(),
+                Target.EVERYONE,
+                /* exact= */ false,
+                /* compare= */ false,
+                when));
+    return doubtful.stream().filter(own -> !alone.unmatched().contains(own)).toList();
+  }
+
+  private Selection candidates() {
+    return requireNonNullElse(asked.candidates(), Selection.NONE);
   }
 
   private PlanRequest narrowed() {
@@ -51,13 +88,15 @@ record ScopedPlan(PlanRequest asked, Scope scope) {
   }
 
   /// What would be unmatched in the request as it was asked, if the scope were the whole cluster.
-  private List<String> asWritten(Set<String> unmatched) {
-    List<Selection> both =
-        List.of(requireNonNullElse(asked.candidates(), Selection.NONE), asked.exclude());
+  private List<String> asWritten(Set<String> unmatched, List<String> misread) {
+    List<Selection> both = List.of(candidates(), asked.exclude());
     return Stream.of(
             both.stream()
                 .flatMap(selection -> selection.prefixes().stream())
-                .filter(prefix -> unmatched.containsAll(scope.narrow(List.of(prefix)))),
+                .filter(
+                    prefix ->
+                        scope.narrow(List.of(prefix)).stream()
+                            .allMatch(each -> unmatched.contains(each) && !misread.contains(each))),
             asked.exclude().segments().stream().filter(unmatched::contains),
             both.stream()
                 .filter(

@@ -18,13 +18,6 @@ class AdmissionQueueTest {
   private final MemoryPool pool = new MemoryPool(() -> 550, 0);
   private final AdmissionQueue queue = new AdmissionQueue("things", 3, 2, 100, pool);
 
-  private interface OfOneToken extends AdmissionQueue.Request {
-    @Override
-    default String token() {
-      return "a";
-    }
-  }
-
   private record Patient(String token, long arrivalNanos) implements AdmissionQueue.Request {
     Patient(long arrivalNanos) {
       this("a", arrivalNanos);
@@ -36,7 +29,11 @@ class AdmissionQueueTest {
     }
   }
 
-  private record Watched(long arrivalNanos) implements OfOneToken {
+  private record Watched(String token, long arrivalNanos) implements AdmissionQueue.Request {
+    Watched(long arrivalNanos) {
+      this("a", arrivalNanos);
+    }
+
     @Override
     public Duration checkWait(Duration waited) {
       WAITS.release();
@@ -44,7 +41,11 @@ class AdmissionQueueTest {
     }
   }
 
-  private record Impatient(long arrivalNanos) implements OfOneToken {
+  private record Impatient(String token, long arrivalNanos) implements AdmissionQueue.Request {
+    Impatient(long arrivalNanos) {
+      this("a", arrivalNanos);
+    }
+
     @Override
     public Duration checkWait(Duration waited) {
       throw new UnsupportedOperationException("will not wait");
@@ -90,11 +91,11 @@ class AdmissionQueueTest {
 
   @Test
   void waitingTokensTakeTurns() {
-    Reservation running = queue.reserve(new Patient(1), 100);
-    CompletableFuture<Reservation> second = queued("a", 2, 100);
-    CompletableFuture<Reservation> other = queued("b", 4, 100);
+    Reservation running = queue.reserve(new Patient(1), 550);
+    CompletableFuture<Reservation> second = queued("a", 2, 550);
+    CompletableFuture<Reservation> other = queued("b", 4, 550);
     running.close();
-    CompletableFuture<Reservation> third = queued("a", 3, 100);
+    CompletableFuture<Reservation> third = queued("a", 3, 550);
     second.join().close();
     await().until(other::isDone);
     assertThat(third).isNotDone();
@@ -104,7 +105,7 @@ class AdmissionQueueTest {
 
   @Test
   void aFullQueueRefusesTheTokenWithMostWaiting() {
-    Reservation running = queue.reserve(new Patient(1), 100);
+    Reservation running = queue.reserve(new Patient(1), 550);
     CompletableFuture<Reservation> second = queued(2, 1);
     CompletableFuture<Reservation> third = queued(3, 1);
     var other = CompletableFuture.supplyAsync(() -> queue.reserve(new Patient("b", 4), 1));
@@ -112,6 +113,43 @@ class AdmissionQueueTest {
     assertThatThrownBy(third::join).hasMessageContaining("no room");
     running.close();
     assertThat(second.join().bytes() + other.join().bytes()).isEqualTo(2);
+  }
+
+  @Test
+  void aTokenThatFillsTheBudgetAndWaitsForMoreKeepsNoOtherOut() {
+    var wide = new AdmissionQueue("wide", 10, 2, 1_000, new MemoryPool(() -> 10_000, 0));
+    try (var oldest = wide.reserve(new Impatient(1), 0);
+        var _ = wide.reserve(new Impatient(2), 1_000);
+        var third = wide.reserve(new Watched(3), 0)) {
+      oldest.growTo(3_000);
+      CompletableFuture<Void> grown = growing(third, 1);
+      try (var large = wide.reserve(new Impatient("b", 4), 0);
+          var small = wide.reserve(new Impatient("c", 5), 0);
+          var next = wide.reserve(new Impatient("c", 5), 0)) {
+        large.growTo(500);
+        assertThatThrownBy(() -> wide.reserve(new Impatient("d", 6), 100))
+            .hasMessage("will not wait");
+        small.growTo(10);
+        next.growTo(10);
+        assertThat(grown).isNotDone();
+      }
+    }
+  }
+
+  @Test
+  void freedMemoryGoesToTheTokenWithFewestUnderWay() {
+    var wide = new AdmissionQueue("wide", 10, 2, 1_000, new MemoryPool(() -> 100, 0));
+    try (var first = wide.reserve(new Impatient(1), 100);
+        var second = wide.reserve(new Watched(2), 0);
+        var other = wide.reserve(new Watched("b", 3), 0)) {
+      CompletableFuture<Void> earlier = growing(second, 60);
+      CompletableFuture<Void> later = growing(other, 60);
+      first.shrinkTo(0);
+      assertThat(other.holds(60)).isTrue();
+      later.join();
+      other.shrinkTo(0);
+      earlier.join();
+    }
   }
 
   @Test

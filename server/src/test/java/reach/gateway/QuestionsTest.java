@@ -55,6 +55,12 @@ class QuestionsTest {
   }
 
   @Test
+  void anExcludedPrefixThatWordsNarrowMayHoldAnIncludedSegment() throws IOException {
+    String json = "{'k': 1, 'include': ['a/1'], 'exclude': {'prefixes': ['a/'], 'words': 'bike'}}";
+    assertThat(plan(json.replace('\'', '"')).include()).containsExactly("a/1");
+  }
+
+  @Test
   void aVeryLongTimeoutIsCutToAnHour() throws IOException {
     assertThat(plan("{\"k\": 1, \"timeout_ms\": 4294967296}").when().timeoutMs())
         .isEqualTo(3_600_000);

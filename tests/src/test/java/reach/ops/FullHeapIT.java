@@ -50,6 +50,27 @@ class FullHeapIT extends WithCluster {
     await().atMost(WAIT).ignoreExceptions().until(() -> add(next));
   }
 
+  @Test
+  void anAnswerThatRepeatsLongListsDoesNotFillTheHeap() throws Exception {
+    up("--nodes", 1, "--port", TestPorts.reserve(), "--java-option=-Xmx384m").succeeded();
+    String plan =
+        """
+        {"k": 5, "candidates": {"prefixes": %s}, "exclude": {"prefixes": %s, "segments": %s}}"""
+            .formatted(ids("a"), ids("b"), ids("c"));
+
+    var answer = post("/v1/plans", "application/json", plan);
+
+    assertThat(answer.statusCode()).isEqualTo(200);
+    assertThat(answer.body().length()).isGreaterThan(2 * plan.length());
+  }
+
+  /// Their one letter outside Latin-1 makes each character take two bytes.
+  private static String ids(String kind) {
+    return IntStream.range(0, 99_999)
+        .mapToObj(i -> "\"%s/%d/ł%s\"".formatted(kind, i, "y".repeat(208)))
+        .collect(Collectors.joining(",", "[", "]"));
+  }
+
   /// Says whether a batch of new households was saved, and not refused for lack of room.
   private boolean add(int batch) throws Exception {
     String rows =

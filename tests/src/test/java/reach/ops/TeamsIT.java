@@ -125,6 +125,9 @@ class TeamsIT extends WithCluster {
   private static List<JsonNode> answers(ReachClient client, ReachClient operator) {
     List<JsonNode> answers = new ArrayList<>();
     List<PlanRequest> plans = new ArrayList<>(List.of(plan(null, Selection.NONE)));
+    // An unknown ID with the text of one of the team's prefixes.
+    plans.add(
+        plan(new Selection(List.of("a"), List.of()), new Selection(List.of(), List.of("acme/"))));
     for (String words : WORDS) {
       for (String prefix : PREFIXES) {
         answers.add(lasting(client.segments(new SearchRequest(prefix, words, 2))));
