@@ -83,9 +83,20 @@ The guard against ties was 32%. It now reads over 3.6M pairs only if an ordinary
 
 Trying each interface found two more faults. A priced count of 50,000 segments took 12 s, since it summed the reach once for each, and now takes 0.3 s. A plan of 10,000 picks reserved its rows twice and got 413.
 
+## What the fixes of 0.8.0 cost
+
+They mended [old bars](bugs/screen-under-old-bars-settles-a-plan.md), [`lowest` billing](bugs/lowest-billing-takes-costs-as-fixed.md) and [sampled costs](bugs/sampled-cost-rules-out-a-pick.md), and were timed only together.
+One node on a very busy machine answered 42 questions once with each build: 5 to 10,000 picks, both billings, with and without a target or `include`. The data had 300,000 segments on 5M households.
+
+| sizes | 0.7.0, in all | slowest | 0.8.0, in all | slowest |
+|---|---|---|---|---|
+| a power law | 87 s | 29.8 s | 82 s | 19.5 s |
+
+The machine's load hides any difference in time. Of the 42 plans, 13 took more rounds, at worst 14 in place of 5.
+
 ## Open
 
 - The goal was the time of three plans. The mean CPU is 2.6 to 3.9 times on that cluster, and 4.5 times on deep data in one process. Medians in one process are about 3 times. Nothing was timed at 2B pairs.
 - The guard makes the slowest plans, and 10,000 picks took 3 to 25 s on that machine, against 2 s without a budget.
 - The survey passes over the whole pool while the size table stands still. It was not timed with 40M segments, and the 120 MiB of their prices is calculated.
-- `quality_floor` is weak under a budget, as its only new ceiling is the budget over the least price.
+- `quality_floor` is weak under a budget in all but small pools, as its only new ceiling is the budget over the least price.

@@ -58,7 +58,7 @@ public record Bill(
     return highAfter(segments.length);
   }
 
-  private long highAfter(int steps) {
+  long highAfter(int steps) {
     return costAfter(steps) + marginAfter(steps);
   }
 

@@ -60,9 +60,21 @@ public record CostCounter(ReachCounter counter, Tariff tariff) {
         start);
   }
 
-  /// The most of some segments, from the first on, that fit the budget. No sample chose them.
-  public Bill withinBudget(int[] segments, double guess) {
-    return withinBudget(count(segments, guess), counter.circle().withLength(0));
+  /// Some segments in turn, until the next does not fit the budget. No sample chose them.
+  ///
+  /// @param included how many first ones are known to fit
+  public Bill inTurn(int[] segments, int included, double guess) {
+    Bill bill = count(segments, guess);
+    while (true) {
+      int steps = included;
+      while (steps < bill.segments().length && bill.highAfter(steps + 1) <= tariff.budget()) {
+        steps++;
+      }
+      if (steps == bill.segments().length) {
+        return bill;
+      }
+      bill = reliable(bill.first(steps), counter.circle().withLength(0));
+    }
   }
 
   /// The most of a bill's first steps that fit the budget.

@@ -8,6 +8,7 @@ import static reach.plan.Ask.plan;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.Billing;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -40,11 +42,7 @@ class BudgetTest {
   private void inLab(Consumer<PricedLab> steps) throws IOException {
     PairSource source = data.source();
     try (Lab lab = new Lab(source, dir)) {
-      steps.accept(
-          PricedLab.of(
-              lab,
-              source,
-              id -> id.contains("@") ? Integer.parseInt(id.substring(id.indexOf('@') + 1)) : -1));
+      steps.accept(PricedLab.byIds(lab, source));
     }
   }
 
@@ -249,6 +247,124 @@ class BudgetTest {
                     seed,
                     Budgets.of(Ask.seeded(seed)))
                 .expectThePromise("seed " + seed);
+          }
+        });
+  }
+
+  /// The first screen finds good free segments, which raises the worth and so makes new rivals.
+  @Test
+  void aScreenSettlesNothingAboutRivalsThatItDidNotLookAt() throws IOException {
+    var random = new SplittableRandom(7);
+    List<int[]> east = new ArrayList<>();
+    for (int i = 0; i < 10_500; i++) {
+      boolean county = i % 21 == 0;
+      int[] own = data.fresh(1 + (int) (random.nextExponential() * (county ? 1_500 : 80)));
+      double price = 150 * Math.pow(own.length, 0.25) * random.nextDouble(0.8, 1.2);
+      data.add(i + "@" + (!county && i % 2 == 1 ? 0 : (int) price), own);
+      if (i < 5_250) {
+        east.add(own);
+      }
+    }
+    data.add("east", east.toArray(int[][]::new));
+    inLab(
+        lab -> {
+          for (int budget = 300; budget < 2_300; budget += 100) {
+            lab.score(within(budget, Billing.HIGHEST, plan(3).allOf("east")))
+                .expectThePromise("a budget of " + budget);
+          }
+        });
+  }
+
+  @Test
+  void moneyThatACopyFreesBuysSegmentsThatDidNotFitBefore() throws IOException {
+    int[] owned = data.fresh(50_000);
+    data.add("owned@5000", owned).add("copy@500", owned, data.fresh(500));
+    data.add("region@2000", data.fresh(300_000));
+    for (int size = 45_000; size <= 60_000; size += 5_000) {
+      data.add("state/" + size + "@1000", data.fresh(size));
+    }
+    for (int size = 2_000; size < 12_000; size += 100) {
+      data.add("county/" + size + "@500", data.fresh(size));
+    }
+    inLab(
+        lab ->
+            lab.score(within(256_000, Billing.LOWEST, plan(5).including("owned@5000")))
+                .expectThePromise("the plan"));
+  }
+
+  /// The paid counties are a little larger than the free ones, which alone make the state fit.
+  @Test
+  void freePicksAreTriedForTheSakeOfASegmentThatFitsOnlyAfterThem() throws IOException {
+    int[] state = data.fresh(200_000);
+    data.add("state@500", state).add("other@2000", data.fresh(500_000));
+    int[] prices = {1_000, 1_200, 1_500, 2_000, 0};
+    for (int i = 0; i < 12; i++) {
+      for (int rank = 0; rank < prices.length; rank++) {
+        data.add(
+            i + "@" + prices[rank],
+            Arrays.copyOfRange(state, 10_000 * i, 10_001 * i + 9_970 - 10 * rank));
+      }
+    }
+    inLab(lab -> lab.score(within(75_000, Billing.LOWEST, plan(10))).expectThePromise("the plan"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 21_000})
+  void aSegmentThatListsFarOverTheBudgetFitsIfAFreeOnePaysForMostOfIt(int others)
+      throws IOException {
+    int[] all = data.fresh(500_000);
+    data.add("own@0", Arrays.copyOf(all, 150_000)).add("adults@1000", Arrays.copyOf(all, 180_000));
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < 20 + others; i++) {
+      data.add(i + "@5000", SetSystem.some(all, i < 20 ? 40_000 : 3, random));
+    }
+    inLab(lab -> lab.score(within(35_000, Billing.LOWEST, plan(5))).expectThePromise("the plan"));
+  }
+
+  /// The sample is made for the whole reach, and so has few of the households that are paid for.
+  @Test
+  void aSampleRulesOutNoPickThatFits() throws IOException {
+    int[] open = data.fresh(600_000);
+    data.add("own@0", data.fresh(400_000)).add("dear@3000", open).add("bought", data.fresh(9));
+    var random = new SplittableRandom(2);
+    for (int i = 0; i < 30; i++) {
+      data.add(i + "@2000", SetSystem.some(open, 30_000, random));
+    }
+    inLab(
+        lab -> {
+          for (int i = 0; i < 30; i++) {
+            String id = i + "@2000";
+            double cost = lab.plan(plan(1).among(id).priced(PRICED).request()).cost().doubleValue();
+            Ask ask = plan(5).among("own@0", id, "dear@3000").noneOf("bought");
+            lab.score(within(1.021 * cost, Billing.HIGHEST, ask)).expectThePromise(id);
+          }
+        });
+  }
+
+  @Test
+  void aBudgetOfExactlyAGiantsPriceBuysIt() throws IOException {
+    data.add("owners@1000", data.fresh(500_000)).add("suv@1000", data.fresh(200_000));
+    inLab(
+        lab -> {
+          for (long seed = 0; seed < 4; seed++) {
+            PlanRequest request = within(500_000, Billing.HIGHEST, plan(1));
+            assertThat(ids(lab.score(request, seed, Budgets.of(Ask.seeded(seed))).answer()))
+                .containsExactly("owners@1000");
+          }
+        });
+  }
+
+  @Test
+  void theFloorOfASmallPoolIgnoresWhatNoPlanCanAfford() throws IOException {
+    int[] all = data.fresh(10_000);
+    data.add("own@0", Arrays.copyOf(all, 100)).add("owners@1000", all);
+    data.add("pets@1000", Arrays.copyOfRange(all, 100, 200));
+    inLab(
+        lab -> {
+          for (Billing billing : Billing.values()) {
+            PlanAnswer plan = lab.plan(within(500, billing, plan(2)));
+            assertThat(plan.proved()).isTrue();
+            assertThat(plan.qualityFloor()).isEqualTo(1);
           }
         });
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -43,6 +44,19 @@ record PricedLab(Lab lab, PairSource source, int[] prices) {
       if (budget != null) {
         assertThat(answer.costHigh()).as(where).isLessThanOrEqualTo(budget);
       }
+      if (answer.proved()) {
+        assertThat(answer.qualityFloor())
+            .as("proved floor of %s", where)
+            .isGreaterThanOrEqualTo(0.6);
+      }
+      List<PlanAnswer.Pick> picks = answer.segments();
+      for (int i = Math.max(1, request.include().size()); answer.exact() && i < picks.size(); i++) {
+        if (picks.get(i).gain() == 0) {
+          assertThat(picks.get(i).cost())
+              .as("idle pick of %s", where)
+              .isLessThan(picks.get(i - 1).cost());
+        }
+      }
       return answer;
     }
   }
@@ -64,6 +78,14 @@ record PricedLab(Lab lab, PairSource source, int[] prices) {
         lab,
         source,
         IntStream.range(0, source.segments()).mapToObj(source::name).mapToInt(priceOfId).toArray());
+  }
+
+  /// For IDs that end in their prices in thousandths, as in `cars@1500`.
+  static PricedLab byIds(Lab lab, PairSource source) {
+    return of(
+        lab,
+        source,
+        id -> id.contains("@") ? Integer.parseInt(id.substring(id.indexOf('@') + 1)) : -1);
   }
 
   Prices table() {

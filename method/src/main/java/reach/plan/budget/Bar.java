@@ -1,13 +1,21 @@
 package reach.plan.budget;
 
-import java.util.List;
-
 /// What a segment must pass to be worth one of some slots.
 ///
 /// @param worth of a household, which may be infinite
 /// @param score the least that is of use
 /// @param money what the slots have to spend
-record Bar(double worth, double score, double money, int slots) {
+/// @param shared how many of a segment's households other picks may pay for
+record Bar(double worth, double score, double money, int slots, double shared) {
+  Bar(double worth, double score, double money, int slots) {
+    this(worth, score, money, slots, 0);
+  }
+
+  /// The least that a segment adds to the cost.
+  double leastCost(double households, int price) {
+    return Math.max(0, households - shared) * price;
+  }
+
   double scoreOf(double households, int price) {
     return households * (1 - price / worth);
   }
@@ -18,21 +26,20 @@ record Bar(double worth, double score, double money, int slots) {
     return price < worth && least * price <= money ? least : Double.POSITIVE_INFINITY;
   }
 
-  /// The same for passing any of some bars. It rises with the price.
-  static double leastSize(List<Bar> bars, int price) {
-    double least = Double.POSITIVE_INFINITY;
-    for (Bar bar : bars) {
-      least = Math.min(least, bar.leastSize(price));
-    }
-    return least;
-  }
-
   /// With room for what the next sample may show.
   Bar lowered() {
-    return new Bar(1.05 * worth, 0.85 * score, 1.05 * money, slots);
+    return new Bar(1.05 * worth, 0.85 * score, 1.05 * money, slots, 1.15 * shared);
   }
 
   Bar withWorth(double other) {
-    return new Bar(other, score, money, slots);
+    return new Bar(other, score, money, slots, shared);
+  }
+
+  Bar withMore(double freed) {
+    return new Bar(worth, score, money + freed, slots, shared);
+  }
+
+  Bar sharing(double households) {
+    return new Bar(worth, score, money, slots, households);
   }
 }

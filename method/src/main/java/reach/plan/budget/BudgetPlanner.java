@@ -60,11 +60,17 @@ final class BudgetPlanner {
   /// A sample grows at most this much at once, as a thin one says little of the reach.
   private static final double MAX_GROWTH = 30;
 
-  /// The most by which a sample may overstate what the money buys.
+  /// The most by which a sample may overstate or understate what the money buys.
   private static final double MAX_OVERFIT = 0.03;
 
-  /// A sample that overstated it by more is followed by one this many times as large.
+  /// A sample that may be out by more is followed by one this many times as large.
   private static final double AFTER_OVERFIT = 2.5;
+
+  /// The money that the included segments leave is known to within this share.
+  private static final double LEFT_DOUBT = 0.005;
+
+  /// So many screens are repeated since their drafts gave way to very different ones.
+  private static final int MOST_DEPARTURES = 2;
 
   private static final int MAX_TURNS = 40;
 
@@ -75,6 +81,7 @@ final class BudgetPlanner {
   private final CostCounter counter;
   private final Scout scout;
   private final Bill included;
+  private final Worths worths;
   private final Fitter fitter;
   private final Function<Candidates, Outcome> ordinary;
 
@@ -86,6 +93,9 @@ final class BudgetPlanner {
 
   /// Whether a screen has left little to find.
   private boolean settled;
+
+  /// How often a screen has led to a draft that it was not made for.
+  private int departures;
 
   /// Whether ties have been dealt with, and whether searches run the yardstick's own bisection.
   private boolean guarded;
@@ -113,7 +123,8 @@ final class BudgetPlanner {
     problem = context.problem;
     budgets = context.budgets;
     tariff = counter.tariff();
-    fitter = new Fitter(context, counter, bands.worths(), included);
+    worths = bands.worths();
+    fitter = new Fitter(context, counter, worths, included);
     scout = new Scout(context, tariff, bands, fitter);
     aim = budgets.aim(problem.k());
     int least =
@@ -129,7 +140,7 @@ final class BudgetPlanner {
       CostCounter counter,
       PriceBands bands,
       Function<Candidates, Outcome> ordinary) {
-    Bill included = included(context.problem, counter);
+    Bill included = included(context, counter);
     if (context.problem.slots() == 0 || context.problem.pool().count() == 0) {
       return new PricedPlan(
           included.outcome(0, 0), included, counter.tariff(), /* followsYardstick= */ true);
@@ -137,12 +148,18 @@ final class BudgetPlanner {
     return new BudgetPlanner(context, counter, bands, included, ordinary).run();
   }
 
-  private static Bill included(Problem problem, CostCounter counter) {
+  private static Bill included(Context context, CostCounter counter) {
+    Problem problem = context.problem;
     Tariff tariff = counter.tariff();
-    double guess = ReachCounter.guess(problem.includeSizes(), problem.guessHouseholds());
+    double guess =
+        isSmallPool(context)
+            ? 0
+            : ReachCounter.guess(problem.includeSizes(), problem.guessHouseholds());
     Bill bill = counter.count(problem.include(), Math.min(guess, problem.targetBound()));
     // A refusal must be certain, so it takes twice the usual margin or an exact count.
-    if (bill.high() > tariff.budget() && 2 * bill.low() - bill.cost() <= tariff.budget()) {
+    double doubt = (double) (bill.high() - bill.cost());
+    if (doubt > LEFT_DOUBT * (double) (tariff.budget() - bill.cost())
+        && 2 * bill.low() - bill.cost() <= tariff.budget()) {
       bill = counter.exactly(problem.include());
     }
     tariff.requireAffordable(bill);
@@ -157,12 +174,12 @@ final class BudgetPlanner {
           PricedPlan.billed(context, counter, ordinary(problem.pool(), draft), /* exact= */ false);
       plain = Optional.of(made).filter(plan -> plan.bill().high() <= tariff.budget());
       if (plain.isPresent() && (double) made.bill().reach() >= (1 - BEHIND) * draft.reach()) {
-        return new PricedPlan(made.outcome(), made.bill(), tariff, isSmallPool());
+        return new PricedPlan(made.outcome(), made.bill(), tariff, isSmallPool(context));
       }
       draft =
           made.bill().high() / NEARLY_FITS < tariff.budget() ? with(made.outcome(), draft) : draft;
     }
-    if (!isSmallPool()
+    if (!isSmallPool(context)
         && tariff.billing() == Billing.LOWEST
         && (double) included.cost() > NO_ROOM * fitter.money()) {
       Shortlist list = draft.list();
@@ -174,14 +191,14 @@ final class BudgetPlanner {
       draft = guarded(widened(draft));
       Fitter.Fitted fitted = fitter.fit(draft);
       Sample sample = draft.list().sample;
-      if (fitted.overfit() <= MAX_OVERFIT || !canGrow(draft)) {
+      if (Math.max(fitted.overfit(), fitted.doubt()) <= MAX_OVERFIT || !canGrow(draft)) {
         Bill bill = fitted.bill();
         Outcome outcome = bill.outcome((int) sample.households(), (int) draft.list().pairs());
         return plain
             .filter(plan -> (double) plan.bill().reach() >= (1 - BEHIND) * (double) bill.reach())
-            .orElse(new PricedPlan(outcome, bill, tariff, isSmallPool()));
+            .orElse(new PricedPlan(outcome, bill, tariff, isSmallPool(context)));
       }
-      settled = false;
+      settled &= fitted.overfit() <= MAX_OVERFIT;
       aim = AFTER_OVERFIT * Math.max(aim, draft.reach() * sample.rate());
     }
   }
@@ -252,7 +269,9 @@ final class BudgetPlanner {
     return alone.reach() > draft.reach() ? alone : draft;
   }
 
-  private boolean isSmallPool() {
+  private static boolean isSmallPool(Context context) {
+    Problem problem = context.problem;
+    Budgets budgets = context.budgets;
     Candidates pool = problem.pool();
     return pool.pairsIfFew() <= budgets.cheapPairs()
         && pool.count() <= SMALL_POOL
@@ -260,10 +279,15 @@ final class BudgetPlanner {
   }
 
   private PricedDraft first() {
-    if (isSmallPool()) {
+    if (isSmallPool(context)) {
       guarded = true;
       thorough = true;
-      return draw(problem.pool().all().toArray(), 1, null);
+      PricedDraft whole = draw(problem.pool().all().toArray(), 1, null);
+      if (whole.list().sample.isWhole()) {
+        var ceiling = new BudgetCeiling(problem, tariff, whole.list());
+        context.ceiling.limitBest(ceiling.beside(whole.picks(), worths));
+      }
+      return whole;
     }
     Scout.Start start = scout.first(fitter.money());
     worth = start.worth();
@@ -282,6 +306,19 @@ final class BudgetPlanner {
     while (true) {
       Shortlist list = draft.list();
       double rate = nextRate(draft);
+      if (settled && room(draft) > NO_ROOM) {
+        // Bars move with the picks, and a screen says nothing of those that it did not look at.
+        settled = scout.hasScreenedUnnoted(draft.bars());
+        if (settled && scout.unseenRivals(list, draft.bars()).length > 0) {
+          int[] unseen = scout.unseenRivals(list, draft.lowerBars());
+          settled =
+              scout.cost(unseen, list.sample.open(), rate) <= AFFORDABLE * budgets.cheapPairs();
+          if (settled) {
+            draft = draw(SegmentLists.join(list.segments, unseen), rate, list);
+            continue;
+          }
+        }
+      }
       if (settled || room(draft) <= NO_ROOM || scout.hasAllRivals(list, draft.bars())) {
         if (THIN * growth(draft) <= 1 || !canGrow(draft)) {
           return draft;
@@ -298,8 +335,13 @@ final class BudgetPlanner {
         draft = draw(SegmentLists.join(turns > 1 ? list.segments : kept, all.get()), rate, list);
       } else {
         Scout.Suspects suspects = scout.suspects(draft, rate);
+        PricedDraft screened = draft;
         draft = draw(SegmentLists.join(kept, suspects.segments()), rate, list);
         settled = settles(suspects, kept, draft);
+        if (settled && departures < MOST_DEPARTURES && draft.departsFrom(screened)) {
+          departures++;
+          settled = false;
+        }
         context.memory.hold(Memory.Use.SCREEN, 0);
       }
     }

@@ -1,6 +1,7 @@
 package reach.plan.budget;
 
 import java.util.Arrays;
+import java.util.List;
 import reach.plan.Bill;
 import reach.plan.Context;
 import reach.plan.CostCounter;
@@ -20,7 +21,15 @@ final class Fitter {
   private static final int MAX_COUNTS = 6;
 
   /// @param overfit the share by which the sample overstated what the money buys
-  record Fitted(Bill bill, double overfit) {}
+  /// @param doubt the share that picks may add if the sample ruled them out by chance
+  record Fitted(Bill bill, double overfit, double doubt) {}
+
+  /// The first picks of a run that fit.
+  private record Kept(Bill bill, Run run) {
+    Kept or(Bill other, Run itsRun) {
+      return other.reach() > bill.reach() ? new Kept(other, itsRun) : this;
+    }
+  }
 
   private final Context context;
   private final CostCounter counter;
@@ -42,19 +51,18 @@ final class Fitter {
     return (double) (budget - included.cost());
   }
 
-  /// What they leave of the yardstick's.
+  /// What they leave of the yardstick's, which may be less than nothing.
   private double yardstick() {
-    return Math.max(0, WorthSearch.YARDSTICK * (double) budget - (double) included.cost());
+    return WorthSearch.YARDSTICK * (double) budget - (double) included.cost();
   }
 
-  /// The first search spends the whole budget and leaves no margin for the count. That is its room
-  /// for the sample's error, so that it passes over no segment that the yardstick can afford.
+  /// The first search spends the whole budget and leaves no margin for the count.
   ///
   /// @param guess at the worth
   /// @param thorough whether to make all of the yardstick's runs too, whatever that takes
   PricedDraft search(Shortlist list, double guess, boolean thorough) {
     var greedy = new PricedGreedy(context, counter.tariff(), list);
-    var search = new WorthSearch(greedy, worths, money(), guess);
+    var search = new WorthSearch(greedy, worths, money(), yardstick(), guess);
     if (thorough) {
       // A small pool and its included segments may each have that many pairs.
       search.addYardstick(yardstick(), list.pairs() > 2L * context.budgets.cheapPairs());
@@ -63,40 +71,71 @@ final class Fitter {
   }
 
   Fitted fit(PricedDraft draft) {
-    Bill best = included;
     Run run = draft.search().best();
+    Kept best = new Kept(included, run);
     double hoped = reachWithin(run, yardstick());
     for (int counts = 0; counts < MAX_COUNTS && run.picks().length > 0; counts++) {
       Bill bill = count(run);
-      Bill cut = cut(bill);
-      best = cut.reach() > best.reach() ? cut : best;
+      best = best.or(cut(bill), run);
       double added = (double) (bill.high() - included.cost());
       double corrected = added > 0 && run.cost() > 0 ? 0.998 * run.cost() * money() / added : 0;
-      if (shortfall(bill, best, corrected) <= WORTH_A_COUNT * (double) best.reach()) {
+      if (shortfall(bill, best.bill, corrected) <= WORTH_A_COUNT * (double) best.bill.reach()) {
         break;
       }
       Run next = again(draft, corrected);
       if (bill.high() > budget && next.gain() < (corrected / run.cost() - CLIFF) * run.gain()) {
-        if (bill.low() <= WorthSearch.YARDSTICK * (double) budget) {
-          cut = cut(counter.exactly(bill.segments()));
-          best = cut.reach() > best.reach() ? cut : best;
-        }
+        best = best.or(cut(decided(bill)), run);
         next = counts < MAX_COUNTS / 2 ? again(draft, 0.9999 * run.cost()) : next;
       }
       if (Arrays.equals(next.picks(), run.picks())
           || next.gain() / run.gain() * (double) (bill.reach() - included.reach())
-              <= (double) (best.reach() - included.reach())) {
+              <= (double) (best.bill.reach() - included.reach())) {
         break;
       }
       run = next;
       hoped = Math.min(hoped, reachWithin(run, yardstick()));
     }
+    return draft.list().sample.isWhole()
+        ? new Fitted(best.bill, 0, 0)
+        : withDoubtful(draft, best, hoped);
+  }
+
+  /// Counts the picks that the sample may have ruled out by chance, if they would add much.
+  ///
+  /// @param hoped what the sample said that the money buys
+  private Fitted withDoubtful(PricedDraft draft, Kept kept, double hoped) {
+    PricedGreedy greedy = draft.greedy();
+    Run lenient = draft.search().lenient(yardstick());
+    Run largest = greedy.runLeniently(Double.POSITIVE_INFINITY, money(), /* barredByAny= */ false);
+    Kept best = kept;
+    for (Run run :
+        Arrays.equals(lenient.picks(), largest.picks())
+            ? List.of(lenient)
+            : List.of(lenient, largest)) {
+      if (lead(run, best) > CLIFF) {
+        best = best.or(cut(decided(count(run))), run);
+      }
+    }
     return new Fitted(
-        best, draft.list().sample.isWhole() ? 0 : 1 - (double) best.reach() / Math.max(1, hoped));
+        best.bill, 1 - (double) best.bill.reach() / Math.max(1, hoped), lead(lenient, best));
+  }
+
+  /// The share of a run's reach that some kept picks lack, on the sample.
+  private double lead(Run run, Kept kept) {
+    double gain = kept.run.gainOf(kept.bill.segments().length - included.segments().length);
+    return (run.gain() - gain) / Math.max(1, (double) included.reach() + run.gain());
+  }
+
+  /// An exact bill in place of one that cannot tell whether it fits, by twice its margin.
+  private Bill decided(Bill bill) {
+    return bill.high() > budget && 2 * bill.low() - bill.cost() <= budget
+        ? counter.exactly(bill.segments())
+        : bill;
   }
 
   /// About what a run reaches if it may spend only so much.
-  private double reachWithin(Run run, double most) {
+  private double reachWithin(Run run, double money) {
+    double most = Math.max(0, money);
     return (double) included.reach() + run.gain() * (run.cost() > most ? most / run.cost() : 1);
   }
 
@@ -105,14 +144,16 @@ final class Fitter {
   /// @param corrected what the budget comes to on the sample
   private double shortfall(Bill bill, Bill best, double corrected) {
     double gain = (double) (bill.reach() - included.reach());
-    double share = yardstick() / Math.max(1, (double) (bill.cost() - included.cost()));
+    double share = Math.max(0, yardstick()) / Math.max(1, (double) (bill.cost() - included.cost()));
     // Money that was left on the sample too is no loss.
     double usable = bill.high() > budget ? 1 : corrected / Math.max(1, money());
     return gain * Math.min(share, usable) - (double) (best.reach() - included.reach());
   }
 
   private Run again(PricedDraft draft, double money) {
-    return new WorthSearch(draft.greedy(), worths, money, draft.search().worth()).best();
+    return new WorthSearch(
+            draft.greedy(), worths, money, WorthSearch.YARDSTICK * money, draft.search().worth())
+        .best();
   }
 
   private Bill count(Run run) {

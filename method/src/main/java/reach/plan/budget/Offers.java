@@ -2,10 +2,12 @@ package reach.plan.budget;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import reach.plan.Best;
+import reach.plan.SegmentLists;
 import reach.plan.SizeTable;
 import reach.plan.pick.Shortlist;
 
@@ -105,7 +107,8 @@ record Offers(int[] segments, int[] prices, float[] households, int[] kinds, Int
   }
 
   private boolean isOfUse(int place, Bar bar) {
-    return prices[place] < bar.worth() && cost(place) <= MAY_FIT * bar.money();
+    return prices[place] < bar.worth()
+        && bar.leastCost(households[place], prices[place]) <= MAY_FIT * bar.money();
   }
 
   private IntComparator byScore(Bar bar) {
@@ -141,7 +144,27 @@ record Offers(int[] segments, int[] prices, float[] households, int[] kinds, Int
         rungs[(found < 0 ? ~found : found) - 1].offer(place);
       }
     }
-    return segmentsAt(Arrays.stream(rungs).map(Best::take).flatMapToInt(Arrays::stream).toArray());
+    int[] places = Arrays.stream(rungs).map(Best::take).flatMapToInt(Arrays::stream).toArray();
+    return segmentsAt(SegmentLists.join(places, cheapestLike(places)));
+  }
+
+  /// For each of some places, the cheapest that may be a copy of it.
+  private int[] cheapestLike(int[] places) {
+    var cheapest = new Long2IntOpenHashMap();
+    Arrays.stream(places).forEach(place -> cheapest.put(likeness(place), place));
+    for (int place = 0; place < segments.length; place++) {
+      int other = cheapest.getOrDefault(likeness(place), place);
+      if (other != place && byName.compare(segments[place], segments[other]) < 0) {
+        cheapest.put(likeness(place), place);
+      }
+    }
+    return Arrays.stream(places).map(place -> cheapest.get(likeness(place))).toArray();
+  }
+
+  private long likeness(int place) {
+    long kind = kinds.length == 0 ? 0 : kinds[place];
+    return (kind << Integer.SIZE)
+        | Integer.toUnsignedLong(Float.floatToRawIntBits(households[place]));
   }
 
   /// The worth at which the best segments would spend a bar's money if they were unrelated.

@@ -40,7 +40,10 @@ public final class PriceBands {
   private final Prices table;
   private final float perBudget;
 
-  /// A segment that costs more than this cannot be picked.
+  /// The budget, if a pick's households are all paid for. In a target it is infinite.
+  private final double wholeBudget;
+
+  /// A segment that lists at more than this cannot be picked.
   private final double dearest;
 
   private final int[] segments;
@@ -49,6 +52,11 @@ public final class PriceBands {
 
   /// For each band, the most households of a segment that could be picked and is not noted.
   private final int[] cutoffs = new int[BANDS];
+
+  /// For each cell, the same, and the fewest households of any of its segments.
+  private final int[] cellCutoffs = new int[BANDS * CELLS_IN_A_BAND];
+
+  private final int[] cellSmallest = new int[BANDS * CELLS_IN_A_BAND];
 
   /// The pool's least positive price, and its greatest.
   private int cheapest = Tariff.MAX_PRICE;
@@ -60,12 +68,10 @@ public final class PriceBands {
     table = tariff.prices();
     perBudget = 1f / (float) Math.max(1, tariff.budget());
     boolean few = !pool.cardinalityExceeds(FEW);
-    // Cheaper picks can lower what a segment's households pay, but seldom by half.
-    double slack = tariff.billing() == Billing.HIGHEST ? 1 : 2;
-    dearest =
-        problem.audience().isEveryone()
-            ? slack * (double) tariff.budget()
-            : Double.POSITIVE_INFINITY;
+    wholeBudget =
+        problem.audience().isEveryone() ? (double) tariff.budget() : Double.POSITIVE_INFINITY;
+    // Cheaper picks can pay for any share of a segment's households.
+    dearest = tariff.billing() == Billing.HIGHEST ? wholeBudget : Double.POSITIVE_INFINITY;
     segments = few ? pool.toArray() : largestOfCells(all, pool, problem);
     sizes = Arrays.stream(segments).map(all::sizeOf).toArray();
     prices = tariff.pricesOf(segments);
@@ -100,6 +106,7 @@ public final class PriceBands {
     Cell[] cells = new Cell[BANDS * CELLS_IN_A_BAND];
     Arrays.setAll(cells, cell -> new Cell(room(cell % CELLS_IN_A_BAND, problem.slots())));
     int[] floors = new int[cells.length];
+    Arrays.fill(cellSmallest, Integer.MAX_VALUE);
     all.forEach(
         pool,
         (some, theirSizes, count) -> {
@@ -107,6 +114,7 @@ public final class PriceBands {
             int price = table.of(some[i]);
             notePrice(price);
             int cell = cell(price, theirSizes[i]);
+            cellSmallest[cell] = Math.min(cellSmallest[cell], theirSizes[i]);
             if (theirSizes[i] >= floors[cell] && (double) price * theirSizes[i] <= dearest) {
               floors[cell] = cells[cell].offer(some[i], theirSizes[i]);
             }
@@ -116,6 +124,7 @@ public final class PriceBands {
     for (int cell = 0; cell < cells.length; cell++) {
       cells[cell].moveTo(kept);
       int band = cell / CELLS_IN_A_BAND;
+      cellCutoffs[cell] = cells[cell].cutoff();
       cutoffs[band] = Math.max(cutoffs[band], cells[cell].cutoff());
     }
     // Where very many tie, these are all that a first list has.
@@ -125,7 +134,7 @@ public final class PriceBands {
 
   /// In a target, a segment costs an unknown part of what it would cost whole.
   private int room(int cellInBand, int slots) {
-    boolean bounded = Double.isFinite(dearest) && cellInBand > 0;
+    boolean bounded = Double.isFinite(wholeBudget) && cellInBand > 0;
     int affordable = bounded ? 1 << (2 * Math.max(0, FIRST_OVER - cellInBand)) : slots;
     return KEPT_PER_SLOT * Math.min(slots, affordable) + KEPT_BESIDES;
   }
@@ -165,19 +174,29 @@ public final class PriceBands {
   /// The noted segments that are large enough to pass one of some bars, ascending.
   int[] notedRivals(List<Bar> bars) {
     return IntStream.range(0, segments.length)
-        .filter(place -> sizes[place] > Bar.leastSize(bars, prices[place]))
-        .filter(place -> (double) sizes[place] * prices[place] <= dearest)
+        .filter(place -> mayPass(bars, sizes[place], sizes[place], prices[place]))
         .map(place -> segments[place])
         .toArray();
   }
 
   /// The highest price at which a segment that is not noted might pass, or [Prices#NONE].
   int dearestUnnotedRival(List<Bar> bars) {
-    for (int band = BANDS - 1; band >= 0; band--) {
-      if (cutoffs[band] > Bar.leastSize(bars, leastPriceIn(band))) {
+    for (int cell = cellCutoffs.length - 1; cell >= 0; cell--) {
+      int band = cell / CELLS_IN_A_BAND;
+      if (mayPass(bars, cellSmallest[cell], cellCutoffs[cell], leastPriceIn(band))) {
         return leastPriceIn(band + 1);
       }
     }
     return Prices.NONE;
+  }
+
+  /// Whether a segment with a size in this range may be large enough for a bar, and still fit.
+  private boolean mayPass(List<Bar> bars, int smallest, int largest, int price) {
+    for (Bar bar : bars) {
+      if (largest > bar.leastSize(price) && bar.leastCost(smallest, price) <= wholeBudget) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -1,5 +1,6 @@
 package reach.plan.budget;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
 import reach.plan.Bill;
 import reach.plan.SegmentLists;
@@ -14,6 +15,9 @@ record PricedDraft(
   /// Segments that could add less than this share of the reach between them are no rivals.
   private static final double NEGLIGIBLE = 0.007;
 
+  /// A pick with this share of the reach decides what else fits.
+  private static final double MAJOR = 0.2;
+
   int[] picks() {
     return SegmentLists.join(included.segments(), search.best().picks());
   }
@@ -25,6 +29,19 @@ record PricedDraft(
     return search.isClose() || unbarred == 0
         ? picks()
         : SegmentLists.first(picks(), included.segments().length + unbarred);
+  }
+
+  /// Whether what fits beside its picks may be unlike what fitted beside an earlier draft's.
+  boolean departsFrom(PricedDraft earlier) {
+    var old = new IntOpenHashSet(earlier.picks());
+    double fresh =
+        search.best().steps().stream()
+            .filter(step -> !old.contains(step.segment()))
+            .mapToDouble(Run.Step::gain)
+            .max()
+            .orElse(0);
+    return (search.fitsLate() && !earlier.search.fitsLate())
+        || (!search.isSure() && fresh > MAJOR * reach());
   }
 
   /// At least 1, since shares of it are taken.

@@ -25,6 +25,12 @@ final class PricedGreedy {
   /// The front has the columns whose scores may be this share of the best.
   private static final double FRONT = 0.8;
 
+  /// A sampled cost is seldom more than so many deviations too high.
+  private static final double DEVIATIONS = 4;
+
+  /// A column's weight is a `float`, so a cost that it corrects may be out by this share.
+  private static final double ROUNDING = 1e-6;
+
   /// What each household pays, and what each column would add to that.
   ///
   /// @param rebilled the change in the cost of a column's households that are reached already
@@ -98,6 +104,49 @@ final class PricedGreedy {
     return list.sample.open() - (double) reached / list.sample.rate();
   }
 
+  /// Whether a pick can lower what other picks' households pay.
+  boolean isShared() {
+    return billing == Billing.LOWEST;
+  }
+
+  /// The most that picks from its list can take off the cost of the included segments.
+  double freeable() {
+    double saved = 0;
+    for (int household = 0; undercuts > 0 && household < rows.size(); household++) {
+      int paid = afterIncluded.paid[household];
+      saved += paid == UNREACHED ? 0 : paid - prices[rows.entries()[rows.start(household)]];
+    }
+    return saved / list.sample.rate();
+  }
+
+  /// The most households that one segment may add if it is too dear as the first pick, and fits
+  /// once others have freed money or paid for some of its households.
+  ///
+  /// @param shared the most households that those others add
+  double lateGain(double money, double shared) {
+    if (!isShared()) {
+      return 0;
+    }
+    double rate = list.sample.rate();
+    double means = (money + freeable()) * rate;
+    double most = 0;
+    for (int column = 0; column < prices.length; column++) {
+      double gain = (double) list.weight(column) * afterIncluded.gains[column];
+      double bought = Math.min(gain, means / prices[column]);
+      if (bought > most
+          && cost(afterIncluded, column) > money * rate
+          && (gain - shared * rate) * prices[column] <= means) {
+        most = bought;
+      }
+    }
+    return most / rate;
+  }
+
+  private double cost(State at, int column) {
+    return list.weight(column)
+        * (double) ((long) prices[column] * at.gains[column] + at.rebilled[column]);
+  }
+
   /// How many pairs and columns all its runs have visited.
   long work() {
     return work;
@@ -107,7 +156,13 @@ final class PricedGreedy {
   /// @param barredByAny whether a segment that would not fit even as the first pick can bar the run
   Run run(double worth, double money, boolean barredByAny) {
     context.memory.checkpoint();
-    return new Picker(worth, money * list.sample.rate(), barredByAny).run();
+    return new Picker(worth, money * list.sample.rate(), barredByAny, /* lenient= */ false).run();
+  }
+
+  /// The same, but a segment fits unless the sample shows beyond doubt that it does not.
+  Run runLeniently(double worth, double money, boolean barredByAny) {
+    context.memory.checkpoint();
+    return new Picker(worth, money * list.sample.rate(), barredByAny, /* lenient= */ true).run();
   }
 
   /// Picks a column, and updates those before `end`.
@@ -153,6 +208,7 @@ final class PricedGreedy {
     private final double worth;
     private final double money;
     private final boolean barredByAny;
+    private final boolean lenient;
 
     /// No column from this one on can have a positive score.
     private final int end;
@@ -162,11 +218,16 @@ final class PricedGreedy {
 
     private double floor = Double.POSITIVE_INFINITY;
     private double spent;
+    private double variance;
+
+    /// Under `lowest` billing, the highest price that a later pick may undercut.
+    private int dearestPaid = undercuts;
 
     /// The score of the first segment that was the best and did not fit, or 0.
     private double barred;
 
-    Picker(double worth, double money, boolean barredByAny) {
+    Picker(double worth, double money, boolean barredByAny, boolean lenient) {
+      this.lenient = lenient;
       this.worth = worth;
       this.money = money;
       this.barredByAny = barredByAny;
@@ -185,6 +246,8 @@ final class PricedGreedy {
         score = score(column);
         gain += added;
         spent += cost(state, column);
+        variance += variance(column);
+        dearestPaid = isShared() ? Math.max(dearestPaid, prices[column]) : 0;
         unbarred = barred > 0 ? unbarred : new Run.Start(picks.size(), gain / rate, spent / rate);
         take(state, column, end);
       }
@@ -214,7 +277,7 @@ final class PricedGreedy {
           if (score <= bestScore) {
             continue;
           }
-          if (spent + cost(state, column) <= money) {
+          if (fits(column)) {
             best = column;
             bestScore = score;
           } else if (barredByAny || cost(afterIncluded, column) <= money) {
@@ -249,9 +312,20 @@ final class PricedGreedy {
       work += end;
     }
 
-    private double cost(State at, int column) {
-      return list.weight(column)
-          * (double) ((long) prices[column] * at.gains[column] + at.rebilled[column]);
+    private boolean fits(int column) {
+      double over = spent + cost(state, column) - money;
+      return over <= 0
+          || (lenient
+              && over <= DEVIATIONS * Math.sqrt(variance + variance(column)) + ROUNDING * money);
+    }
+
+    /// About that of what a column adds to the cost.
+    private double variance(int column) {
+      double price = prices[column];
+      double squares =
+          price * price * state.gains[column]
+              + Math.max(price, dearestPaid) * (double) Math.abs(state.rebilled[column]);
+      return squares * (1 - list.sample.rate());
     }
 
     private double score(int column) {

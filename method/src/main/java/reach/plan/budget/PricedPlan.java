@@ -18,6 +18,9 @@ public record PricedPlan(Outcome outcome, Bill bill, Tariff tariff, boolean foll
   /// A sample of one price is worth about this much more than one of a plan's several.
   private static final double UNEVEN = 1.3;
 
+  /// Every proved plan has this floor. Greedy always does, but the yardstick may not.
+  private static final double PROVED_FLOOR = 0.6;
+
   /// The plan of a priced request.
   ///
   /// @param ordinary makes a plan that ignores costs
@@ -76,7 +79,8 @@ public record PricedPlan(Outcome outcome, Bill bill, Tariff tariff, boolean foll
   public Proof proof(Context context) {
     Proof proof = Proof.of(context, outcome.picks(), outcome.counts());
     return tariff.hasBudget()
-        ? new Proof(proof.floor(), followsYardstick || proof.floor() >= Proof.PROMISED)
+        ? new Proof(
+            proof.floor(), proof.floor() >= (followsYardstick ? PROVED_FLOOR : Proof.PROMISED))
         : proof;
   }
 }

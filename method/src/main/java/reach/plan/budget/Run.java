@@ -29,6 +29,18 @@ record Run(
     return steps.stream().mapToInt(Step::segment).toArray();
   }
 
+  /// What its first picks add.
+  double gainOf(int picks) {
+    return steps.stream().limit(picks).mapToDouble(Step::gain).sum();
+  }
+
+  /// What a segment must score to take one of some slots from it.
+  double leastScore(int slots) {
+    return steps.size() < slots
+        ? 0
+        : steps.stream().mapToDouble(step -> step.gain * (1 - step.price / worth)).min().orElse(0);
+  }
+
   /// About what a sample of its households is worth for the cost, beside one of a single price.
   double evenness() {
     double sum = steps.stream().mapToDouble(step -> step.gain * step.price).sum();

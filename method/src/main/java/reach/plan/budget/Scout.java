@@ -57,6 +57,9 @@ final class Scout {
   private final Fitter fitter;
   private int screens;
 
+  /// The bars whose rivals screens have looked at.
+  private final List<Bar> screened = new ArrayList<>();
+
   /// A first list, and what it may reach at which worth.
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   record Start(int[] list, double reach, double worth) {}
@@ -109,8 +112,7 @@ final class Scout {
       return Optional.empty();
     }
     int[] rivals = bands.notedRivals(bars);
-    double cost = LIST_COST * rivals.length + pairs(rivals, households) * rate;
-    return cost <= most ? Optional.of(rivals) : Optional.empty();
+    return cost(rivals, households, rate) <= most ? Optional.of(rivals) : Optional.empty();
   }
 
   /// The noted rivals, as a pool of their own.
@@ -126,6 +128,22 @@ final class Scout {
         && list.unlisted(bands.notedRivals(bars)).length == 0;
   }
 
+  /// Whether screens have looked at every rival that is not noted.
+  boolean hasScreenedUnnoted(List<Bar> bars) {
+    return bands.dearestUnnotedRival(bars) <= bands.dearestUnnotedRival(screened);
+  }
+
+  /// The noted rivals that are not on a list, and that no screen has looked at.
+  int[] unseenRivals(Shortlist list, List<Bar> bars) {
+    return list.unlisted(
+        SegmentLists.without(bands.notedRivals(bars), bands.notedRivals(screened)));
+  }
+
+  /// What it costs to read some segments, in pairs.
+  double cost(int[] segments, double households, double rate) {
+    return LIST_COST * segments.length + pairs(segments, households) * rate;
+  }
+
   /// Screens a draft's rivals among all of the target, which shows cheaper ways to the households
   /// that it has, and among those that it leaves.
   ///
@@ -137,10 +155,11 @@ final class Scout {
     boolean first = screens == 0;
     double effort = StrictMath.pow(MORE_EFFORT, Math.clamp(screens++ - 1, 0, MOST_RAISES));
     boolean searched =
-        !first || !draft.search().isClose() || draft.search().best().steps().size() <= FEW_PICKS;
+        !first || !draft.search().isSure() || draft.search().best().steps().size() <= FEW_PICKS;
     List<Bar> bars = draft.bars();
     double households = draft.list().sample.open();
     double hits = effort * (HITS_PER_SLOT * problem.slots() + HITS_BESIDES);
+    screened.addAll(draft.lowerBars());
     RoaringBitmap rivals = rivals(draft.lowerBars());
     int[] kept = SegmentLists.join(problem.include(), draft.search().contenders());
     List<int[]> lists = new ArrayList<>();
@@ -158,7 +177,7 @@ final class Scout {
       if (searched) {
         lists.add(picksOn(seen, kept, draft));
       }
-      if (first && draft.search().isClose() && draft.reach() <= households / 2) {
+      if (first && draft.search().isSure() && draft.reach() <= households / 2) {
         return named(lists, seen, searched);
       }
     }

@@ -38,11 +38,26 @@ final class WorthSearch {
   /// They are also tried while a whole search takes no more than this.
   private static final long SPARE_WORK = 150_000;
 
+  /// Where the ceiling settles nothing, the yardstick's own runs get this much.
+  private static final long YARDSTICK_WORK = 40_000_000;
+
+  /// A segment that fits only after other picks matters if it may add this share of the gain.
+  private static final double LATE = 0.03;
+
+  /// So does freeing this share of the money.
+  private static final double FREED = 0.02;
+
   private final PricedGreedy greedy;
   private final Worths worths;
   private final double money;
   private double ceiling;
   private Run best;
+
+  /// Whether a segment that matters may fit only after other picks. No ceiling allows for that.
+  private final boolean fitsLate;
+
+  /// The yardstick's runs that it made last.
+  private final List<Run> followed = new ArrayList<>();
 
   /// The barred run of least worth, or `below` if none was barred.
   private Run above;
@@ -51,8 +66,9 @@ final class WorthSearch {
   private Run below;
 
   /// @param money the most that the picks may add to the cost
-  /// @param guess at the worth that spends it, which may be infinite
-  WorthSearch(PricedGreedy greedy, Worths worths, double money, double guess) {
+  /// @param yardstick the same for the yardstick's
+  /// @param guess at the worth that spends the money, which may be infinite
+  WorthSearch(PricedGreedy greedy, Worths worths, double money, double yardstick, double guess) {
     this.greedy = greedy;
     this.worths = worths;
     this.money = money;
@@ -65,8 +81,10 @@ final class WorthSearch {
     while (!isClose() && below.barred() != above.barred() && enclosed().ratio() > SAME) {
       attempt(enclosed().middle());
     }
-    long until = isClose() ? start + SPARE_WORK : greedy.work() + MORE_WORK;
-    followYardstick(YARDSTICK * money, until);
+    fitsLate = greedy.lateGain(money, best.gain()) > LATE * best.gain();
+    boolean sure = isSure();
+    followYardstick(yardstick, sure ? start + SPARE_WORK : greedy.work() + YARDSTICK_WORK);
+    long until = sure ? start + SPARE_WORK : greedy.work() + MORE_WORK;
     double least = Math.min(above.worth(), worths.middle());
     for (int i = 0; i < MORE_WORTHS && (greedy.work() < until || (i == 0 && isLoose())); i++) {
       var _ = run(least * StrictMath.pow(WORTH_STEP, i), money, /* barredByAny= */ false);
@@ -114,14 +132,38 @@ final class WorthSearch {
     return best.gain() >= (1 - GAP) * ceiling;
   }
 
+  /// Whether it is close, and every segment that matters had a part in the ceiling.
+  boolean isSure() {
+    return isClose() && !fitsLate;
+  }
+
+  boolean fitsLate() {
+    return fitsLate;
+  }
+
+  /// The best run of some that give each segment the benefit of the sample's doubt.
+  ///
+  /// @param most their money
+  Run lenient(double most) {
+    Stream<Run> made =
+        Stream.concat(Stream.of(best), isSure() ? Stream.empty() : followed.stream());
+    return Stream.concat(made.map(Run::worth), Stream.of(Double.POSITIVE_INFINITY))
+        .distinct()
+        .map(worth -> greedy.runLeniently(worth, most, /* barredByAny= */ false))
+        .reduce((one, other) -> other.beats(one) ? other : one)
+        .orElseThrow();
+  }
+
   /// Makes the yardstick's own runs, until greedy has done so much work in all.
   ///
   /// @param most the yardstick's money
   private void followYardstick(double most, long until) {
     Worths left = worths;
+    followed.clear();
     for (int i = 0; i <= BISECTIONS && greedy.work() < until; i++) {
       Run run =
           run(i == 0 ? Double.POSITIVE_INFINITY : left.middle(), most, /* barredByAny= */ true);
+      followed.add(run);
       left = i == 0 ? left : left.next(run.barred());
     }
   }
@@ -129,14 +171,14 @@ final class WorthSearch {
   /// Makes all the yardstick's runs that may count. On a long list whose best run is near the
   /// ceiling, those at far worths are not made, as it is plain which way they send the bisection.
   void addYardstick(double most, boolean isLong) {
-    if (!isLong || !isClose() || Double.isInfinite(worth())) {
+    if (!isLong || !isSure() || Double.isInfinite(worth())) {
       followYardstick(most, Long.MAX_VALUE);
       return;
     }
     Worths left = worths;
     for (int i = 0; i < BISECTIONS; i++) {
       double worth = left.middle();
-      boolean far = worth > FAR * worth() || FAR * worth < worth();
+      boolean far = isFar(worth, worth());
       left = left.next(far ? worth > worth() : run(worth, most, /* barredByAny= */ true).barred());
     }
   }
@@ -179,7 +221,36 @@ final class WorthSearch {
         .map(start -> after(start, slots - start.picks(), negligible))
         .max(Comparator.comparingDouble(Bar::worth))
         .ifPresent(bars::add);
+    if (greedy.isShared()) {
+      bars.addAll(sharedBars(bars.getFirst(), negligible / slots));
+    }
     return bars;
+  }
+
+  /// Under `lowest` billing no cost is fixed. So there are bars for the money that picks may free,
+  /// for segments that other picks may partly pay for, and for those other picks.
+  ///
+  /// @param least the lowest score that is of use
+  private List<Bar> sharedBars(Bar first, double least) {
+    List<Bar> bars = new ArrayList<>();
+    Bar freed = first.withMore(greedy.freeable());
+    if (freed.money() > (1 + FREED) * money) {
+      bars.add(freed);
+    }
+    bars.add(freed.sharing(best.gain()));
+    List<Double> apart = new ArrayList<>();
+    for (Run run : fitsLate ? followed.reversed() : List.<Run>of()) {
+      if (apart.stream().allMatch(other -> isFar(run.worth(), other))) {
+        apart.add(run.worth());
+        double score = Math.max(least, run.leastScore(first.slots()));
+        bars.add(new Bar(run.worth(), score, freed.money(), first.slots()));
+      }
+    }
+    return bars;
+  }
+
+  private static boolean isFar(double worth, double other) {
+    return worth > FAR * other || FAR * worth < other;
   }
 
   /// What it takes to beat the best run from some first picks.
