@@ -24,19 +24,27 @@ public final class IdRules {
     NULL_MARKER(
         "looks like a marker for a missing value",
         "\\\\{1,2}N|(?i:null|n/a|[<(\\[](?:null|na|nil)[>)\\]])|NA|NaN|nan|NaT|None|nil|undefined"
-            + "|-?(?:inf|Inf|Infinity)|-|__HIVE_DEFAULT_PARTITION__|\\u1D3A\\u1D41\\u1D38\\u1D38"),
+            + "|-?(?:inf|Inf|Infinity)|[-?.]|_+(?:NULL|(?:HIVE_)?DEFAULT_PARTITION)_+"
+            + "|\\u1D3A\\u1D41\\u1D38\\u1D38",
+        "[?.*]+"),
     QUOTES(
         "is wrapped in quotes",
         // As in "a", ="a", b'a', UUID('a') and np.int64(1); then a quote that is never closed.
         "(?:[=bruNLxX\\\\]?(?:\"[^\"]*\"|'[^']*')|\"\".*\"\"|`[^`]*`|[\\u2018\\u201C\\u201E].*"
             + "[\\u2019\\u201C\\u201D])|[\\w.]+\\([\"'].*[\"']\\)|np\\.\\w+\\(.*\\)|'\\d+|=?\"[^\"]*"),
+    TEXT_GUARD(
+        "starts with the apostrophe that keeps a spreadsheet's cell text", "'[-+=@].*", "'\\S+"),
     BRACKETS(
         "is wrapped in brackets, or is part of a list",
         "\\[[^\\]]*\\]+|\\{[^}]*}+|\\([^)]*\\)|[\\[{(][^\\]})]*|[^\\[{(]*[\\]})]"),
     PRINTED_OBJECT(
         "looks like a list or an object as a program printed it",
         "(?:set|frozenset|list|array|c|character|integer|numeric|List|Set|Vector|WrappedArray"
-            + "|ArraySeq|ArrayBuffer|Some|Row)\\(.*\\)|Optional\\[.*\\]|System\\.\\w+\\[\\]"),
+            + "|ArraySeq|ArrayBuffer|Some|Row|ObjectI[dD]|bytearray)\\(.*\\)|Optional\\[.*\\]"
+            + "|System\\.\\w+\\[\\]|[\\w.]+`\\d\\[.*\\]|<.* at 0x\\p{XDigit}+>",
+        // Any name around a value, as in Binary(7), and what stands for bytes that are not shown.
+        "(?:new )?[A-Za-z_][\\w.$:]*[(\\[{](?=.*[\\d'\"]).*[)\\]}]|#?<[^<>]*>|\\d+ bytes"),
+    SHORTENED("ends in dots, as if it was cut to a width", "(?!)", "\\S{8,}(?:\\.{3}|\\u2026)"),
     BYTES_PREFIX(
         "is a digest with the prefix that a database puts before bytes",
         "(?:0[xX]|\\\\{1,2}x)\\p{XDigit}{32,}"),
@@ -57,11 +65,18 @@ public final class IdRules {
         "is a whole line of a program such as sha256sum, and not its digest alone", "(?!)");
 
     private final String description;
-    private final Pattern pattern;
+    private final Pattern inSegment;
+    private final Pattern inHousehold;
 
-    Artifact(String description, String pattern) {
+    Artifact(String description, String inAny) {
+      this(description, inAny, "(?!)");
+    }
+
+    /// @param inHousehold further forms, which people may well give the name of a segment
+    Artifact(String description, String inAny, String inHousehold) {
       this.description = description;
-      this.pattern = Pattern.compile(pattern, Pattern.DOTALL);
+      this.inSegment = Pattern.compile(inAny, Pattern.DOTALL);
+      this.inHousehold = Pattern.compile(inAny + "|" + inHousehold, Pattern.DOTALL);
     }
 
     /// @param role `segment` or `household`
@@ -81,8 +96,8 @@ public final class IdRules {
   private static final long TOP_BITS = EACH_BYTE << 7;
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final boolean[] STARTS_ARTIFACT = setOf(" \"'`[{(<#\\=-_:");
-  private static final boolean[] ENDS_ARTIFACT = setOf(" \"']})\\");
+  private static final boolean[] STARTS_ARTIFACT = setOf(" \"'`[{(<#\\=-_:?.*");
+  private static final boolean[] ENDS_ARTIFACT = setOf(" \"']})\\.");
   private static final boolean[] STARTS_NULL_WORD = setOf("nNuiI");
   private static final int LONGEST_NULL_WORD = "undefined".length();
   private static final int LONGEST_DATE = "25-Dec".length();
@@ -103,15 +118,15 @@ public final class IdRules {
 
   /// What is wrong with a segment's ID, which is valid UTF-8 and not empty.
   public @Nullable Artifact inSegment(byte[] bytes, int from, int length) {
-    return inAny(bytes, from, length, allowedSegments);
+    return inAny(bytes, from, length, /* isSegment= */ true);
   }
 
-  private @Nullable Artifact inAny(byte[] bytes, int from, int length, Set<String> allowed) {
+  private @Nullable Artifact inAny(byte[] bytes, int from, int length, boolean isSegment) {
     if (isOrdinary(bytes, from, length)) {
       return null;
     }
     String id = new String(bytes, from, length, UTF_8);
-    Artifact found = allowed.contains(id) ? null : in(id);
+    Artifact found = isSegment && allowedSegments.contains(id) ? null : in(id, isSegment);
     return found == Artifact.PADDING && allowsPadding ? null : found;
   }
 
@@ -122,7 +137,7 @@ public final class IdRules {
     }
     return isChecksumLine(bytes, from, length)
         ? Artifact.CHECKSUM_LINE
-        : inAny(bytes, from, length, Set.of());
+        : inAny(bytes, from, length, /* isSegment= */ false);
   }
 
   /// A digest or UUID in lower case, and any other ID as it is.
@@ -152,9 +167,9 @@ public final class IdRules {
   }
 
   /// The rules themselves, which are too slow to run on every ID.
-  static @Nullable Artifact in(String id) {
+  static @Nullable Artifact in(String id, boolean isSegment) {
     for (Artifact artifact : ARTIFACTS) {
-      if (artifact.pattern.matcher(id).matches()) {
+      if ((isSegment ? artifact.inSegment : artifact.inHousehold).matcher(id).matches()) {
         return artifact;
       }
     }

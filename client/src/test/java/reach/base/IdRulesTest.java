@@ -38,6 +38,22 @@ class IdRulesTest {
   }
 
   @Test
+  void whatExportersPutAroundAHouseholdOrInItsPlaceIsFound() {
+    assertAll(Artifact.TEXT_GUARD, "'+15550100", "'-5", "'=a", "'@ann", "'" + DIGEST);
+    assertAll(Artifact.NULL_MARKER, "?", ".", "***", "_NULL_", "__DEFAULT_PARTITION__");
+    assertAll(Artifact.PRINTED_OBJECT, "ObjectId(65a1)", "bytearray(b'a')", "Id[value=7]");
+    assertAll(Artifact.PRINTED_OBJECT, "<memory at 0x7f3a>", "<Buffer 0a 1b>", "32 bytes");
+    assertAll(Artifact.SHORTENED, DIGEST + "...");
+  }
+
+  @Test
+  void aSegmentMayBeNamedAsNoHouseholdIs() {
+    for (String id : List.of("'90s", "age(18-24)", "<25>", "coming-soon...")) {
+      assertThat(rules.inSegment(id.getBytes(UTF_8), 0, id.length())).as(id).isNull();
+    }
+  }
+
+  @Test
   void lookAlikesPass() {
     assertAll(null, "iab:12", "auto\\suv", "007", "3e5", "10.0.0.0", "#sale", "-5", "18-24", "1.5");
     assertAll(null, "TV 55\"", "'90s music", "[US] cars [new]", "(18, 25]", "cars (new)", "été");
@@ -107,7 +123,7 @@ class IdRulesTest {
     for (int trial = 0; trial < 200_000; trial++) {
       var id = new StringBuilder();
       random.ints(1 + random.nextInt(4), 0, parts.size()).forEach(at -> id.append(parts.get(at)));
-      assertAll(IdRules.in(id.toString()), id.toString());
+      assertAll(IdRules.in(id.toString(), /* isSegment= */ false), id.toString());
     }
   }
 

@@ -94,10 +94,6 @@ public final class EraseCommand implements Callable<Integer> {
     }
     if (!report.succeeded()) {
       report.errors().forEach(Terminal::error);
-      if (report.failure() == null) {
-        Terminal.note(
-            "for a file with no header, where each whole line is an ID, pass --whole-lines");
-      }
       return Terminal.FAILED;
     }
     require(last != null, "the files list no households");

@@ -43,6 +43,12 @@ public final class HouseholdFiles {
       description = "Remove or keep spaces around IDs. Default: refuse them.")
   private @Nullable Boolean trim;
 
+  @Option(names = "--quotes", negatable = true, description = ReadOptions.QUOTES)
+  private @Nullable Boolean quotes;
+
+  @Option(names = "--ragged-rows", description = ReadOptions.RAGGED_ROWS)
+  private boolean raggedRows;
+
   @Option(names = "--fold-case", description = "Put hexadecimal digests and UUIDs in lower case.")
   private boolean foldCase;
 
@@ -76,6 +82,8 @@ public final class HouseholdFiles {
     var options = new ReadOptions();
     options.segment = "households";
     options.householdColumn = householdColumn;
+    options.quotes = quotes;
+    options.raggedRows = raggedRows;
     if (wholeLines) {
       options.columns = List.of("household");
       options.delimiter = "\0";

@@ -34,6 +34,7 @@ final class RowReader {
         default -> readUnpacked(input, in, schema, sink);
       }
     }
+    schema.finish();
   }
 
   /// Looks through an input for damage that reading would find only after it had given wrong rows.

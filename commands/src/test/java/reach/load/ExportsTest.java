@@ -133,9 +133,9 @@ class ExportsTest {
   }
 
   @Test
-  void aColumnWithAnUnusualNameAndValuesIsIgnoredWhateverItMeans() {
-    assertThat(Loaded.text("segment,household,chg\na,h1,I\na,h2,D\n").saved())
-        .containsExactly("a>h1", "a>h2");
+  void aColumnOfChangeCodesIsRefusedWhateverItsName() {
+    assertThat(Loaded.text("segment,household,chg\na,h1,I\na,h2,D\n").refusal())
+        .contains("--ignore-column \"chg");
   }
 
   @ParameterizedTest

@@ -33,6 +33,21 @@ public record Loaded(List<String> pairs, LoadReport report) {
     return of(new Loader(List.of(path), InputStream.nullInputStream(), options(options)));
   }
 
+  /// Its pairs are the households alone.
+  public static Loaded erase(String text, String... options) {
+    List<String> erased = new ArrayList<>();
+    LoadReport report =
+        CommandLine.populateCommand(new HouseholdFiles(), options)
+            .read(
+                List.of(Path.of("-")),
+                new ByteArrayInputStream(text.getBytes(UTF_8)),
+                households -> {
+                  erased.addAll(households);
+                  return 1;
+                });
+    return new Loaded(erased, report);
+  }
+
   public static ReadOptions options(String... arguments) {
     return CommandLine.populateCommand(new ReadOptions(), arguments);
   }

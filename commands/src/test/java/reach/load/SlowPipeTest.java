@@ -89,6 +89,25 @@ class SlowPipeTest {
     assertThat(saved).containsExactly("a>1");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          uid2/               | 41;2027-01-05/ | more columns | --segment=a --household-column=uid2
+          segment,household/  | a,1/# old,2/   | comment      | --trim
+          household,segments/ | 1,41,a/2,42,a/ | row number   | --trim
+          """)
+  void rowsThatComeLongAfterTheirHeaderAreJudgedAsAnyOthers(
+      String header, String rows, String cause, String options) throws IOException {
+    var load = start(csv -> Loaded.save(csv, saved), options.split(" ", -1));
+    write(header);
+    linger();
+    write(rows);
+    producer.close();
+    assertThat(load.join().errors()).singleElement().asString().contains(cause);
+  }
+
   @Test
   void aBadRowSaysHowMuchWasSaved() throws IOException {
     var load = start(csv -> Loaded.save(csv, saved));

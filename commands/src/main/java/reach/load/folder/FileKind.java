@@ -37,7 +37,7 @@ enum FileKind {
           "(?is)(readme|(?-i:LICEN[CS]E)|(md5|sha\\d*)sums)(\\.txt)?|licen[cs]e|notice|changelog"
               + "|makefile|success|done|.*\\.(csv|txt)\\.metadata"
               + "|.*\\.(md|rst|html?|pdf|docx?|pptx?|rtf|sql|sh|py|r|ipynb|ya?ml|toml|ini|xml|avsc"
-              + "|png|jpe?g|gif|svg|db|crc|md5|sha\\d*(sum)?|sig|asc|bak|old|orig)|.*~");
+              + "|png|jpe?g|gif|svg|db|crc|md5|sha\\d*(sum)?|sig|bak|old|orig)|.*~");
 
   /// JSON that describes an export, and so may name its columns.
   private static final Pattern DESCRIPTION =
@@ -47,11 +47,23 @@ enum FileKind {
   /// encrypted, or still being copied.
   private static final Pattern LIKE_DATA =
       Pattern.compile(
-          "(?is)(?!.*\\.(json|log)$)(.*(%s|%s)[._-].*|part-.*|.*\\.(orc|arrow|feather|gpg|pgp|7z))"
+          "(?is)(?!.*\\.(json|log)$)(.*(%s|%s)[._-].*|part-.*|.*\\.(orc|arrow|feather|gpg|pgp|7z|deflate|snappy|lzo|br))"
               .formatted(FileNames.FORMAT, FileNames.PACKING));
 
   /// Says that a file is complete, and may hold its count of rows.
   private static final Pattern MARKER = Pattern.compile("(?is).*\\.(done|ok|ready|success|ctl)");
+
+  /// Text about an export. Nothing in it need differ from a list of households.
+  private static final Pattern COMPANION =
+      Pattern.compile(
+          "(?is)(notes?|readme.*|info|log|summary|stats|counts?|schema|meta(data)?|version"
+              + "|(.*[ ._-])?((row|record|line)[ _-]?counts?|checksums?|file[ _-]?list))\\.txt");
+
+  /// Bytes that no text has, or the armour of an encrypted file. Either may be any rows.
+  private static final Pattern OPAQUE =
+      Pattern.compile("[\\x03-\\x06\\x0E-\\x19]|\\A-----BEGIN (PGP MESSAGE|AGE ENCRYPTED)");
+
+  private static final Pattern SIGNATURE = Pattern.compile("-----BEGIN PGP (SIGNATURE|PUBLIC KEY)");
 
   private static final int LONGEST_MARKER = 256;
 
@@ -63,6 +75,11 @@ enum FileKind {
     String name = FileNames.name(file);
     if (OTHER_NAME.matcher(name).matches()) {
       return OTHER;
+    }
+    if (!isListed
+        && COMPANION.matcher(name).matches()
+        && new Schema(stored(file), options).suppliesSegment()) {
+      return Files.size(file) == 0 ? OTHER : MAY_HOLD_PAIRS;
     }
     if (isListed || (DATA_NAME.matcher(name).matches() && !DESCRIPTION.matcher(name).matches())) {
       return DATA;
@@ -113,6 +130,12 @@ enum FileKind {
     boolean isOneLine = text(start).strip().lines().count() <= 1;
     if (MARKER.matcher(name).matches() && start.length <= LONGEST_MARKER && isOneLine) {
       return OTHER;
+    }
+    if (SIGNATURE.matcher(text(start)).lookingAt()) {
+      return OTHER;
+    }
+    if (OPAQUE.matcher(text(start)).find()) {
+      return MAY_HOLD_PAIRS;
     }
     boolean isDescription = DESCRIPTION.matcher(name).matches();
     if (isJson(name) && Format.of(start) == Format.JSON_LINES) {

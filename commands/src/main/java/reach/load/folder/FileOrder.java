@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,6 +24,15 @@ final class FileOrder {
   private static final Pattern VARYING =
       Pattern.compile(
           "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|(?<!\\d|(:\\d\\d|T\\d{6})[+-])\\d+");
+
+  /// The offset from UTC after a time in any form. A counter may look so, but not in every name.
+  private static final Pattern OFFSET =
+      Pattern.compile(
+          "20\\d\\d(?:[-_./]?\\d\\d){2}[-T_ ./]?\\d\\d(?:"
+              + "(?:(?:[-:_.]|%3A)?\\d\\d){0,2}(?:[.,]\\d+)?[ _]?(?:UTC|GMT)?"
+              + "((?:\\+|%2B|(?<=UTC|GMT)-)\\d\\d?)"
+              + "|(?:(?:[-:_.]|%3A)?\\d\\d){1,2}(?:[.,]\\d+)?[ _]?(-(?:0[1-9]|1[0-2])(?:%3A)?[03]0)(?!\\d)"
+              + "|(?:(?:[-_.]\\d\\d){2}|(?<=T\\d\\d)\\d\\d)(-0[3-9])(?!\\d))");
 
   /// A day or a month. The groups of these patterns are a time's fields, from the largest.
   private static final List<Pattern> DATES =
@@ -70,7 +78,22 @@ final class FileOrder {
         throw unordered(first, name);
       }
     }
+    requireOneOffset(names);
     return inOrder(names, DATES).stream().map(Name::file).toList();
+  }
+
+  private static void requireOneOffset(List<Name> names) {
+    var byOffset = new TreeMap<String, Name>();
+    for (Name name : names) {
+      Matcher time = OFFSET.matcher(name.rest);
+      if (!time.find()) {
+        return;
+      }
+      byOffset.put(time.group(1) + time.group(2) + time.group(3), name);
+    }
+    if (byOffset.size() > 1) {
+      throw unordered(byOffset.firstEntry().getValue(), byOffset.lastEntry().getValue());
+    }
   }
 
   private static String shape(Name name) {
@@ -94,24 +117,43 @@ final class FileOrder {
     return times.equals(DATES) ? byCounter(names) : inOrder(names, DATES);
   }
 
-  /// Empty unless every name has such a time, and nothing before it differs.
+  /// Empty unless every name has such a time, and nothing before it differs. Only the fields that
+  /// every name has are part of it, since a counter passes for a minute until it reaches 60.
   private static Map<String, List<Name>> byTime(List<Name> names, Pattern form) {
-    Map<String, List<Name>> byTime = new TreeMap<>();
+    List<Matcher> times = new ArrayList<>();
     for (Name name : names) {
       Matcher time = form.matcher(name.rest);
       if (!time.lookingAt()
           || !name.rest.regionMatches(0, names.getFirst().rest, 0, time.start(1))) {
         return Map.of();
       }
+      times.add(time);
+    }
+    int fields = times.stream().mapToInt(FileOrder::fields).min().orElseThrow();
+    Map<String, List<Name>> byTime = new TreeMap<>();
+    for (int at = 0; at < names.size(); at++) {
+      Name name = names.get(at);
+      Matcher time = times.get(at);
+      if (fields(time) > fields && time.start(fields + 1) == time.end(fields)) {
+        throw unordered(name, names.get(at == 0 ? 1 : 0));
+      }
       var key = new StringBuilder();
-      for (int field = 1; field <= time.groupCount(); field++) {
-        key.append("%4s".formatted(Objects.toString(time.group(field), "0")).replace(' ', '0'));
+      for (int field = 1; field <= fields; field++) {
+        key.append("%4s".formatted(time.group(field)).replace(' ', '0'));
       }
       byTime
           .computeIfAbsent(key.toString(), _ -> new ArrayList<>())
-          .add(new Name(name.file, name.rest.substring(time.end())));
+          .add(new Name(name.file, name.rest.substring(time.end(fields))));
     }
     return byTime;
+  }
+
+  private static int fields(Matcher time) {
+    int fields = time.groupCount();
+    while (time.group(fields) == null) {
+      fields--;
+    }
+    return fields;
   }
 
   private static List<Name> byCounter(List<Name> names) {

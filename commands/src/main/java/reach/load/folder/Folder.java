@@ -1,5 +1,6 @@
 package reach.load.folder;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static reach.base.Checks.require;
 import static reach.load.input.FileNames.PACKING;
 import static reach.load.input.FileNames.name;
@@ -68,6 +69,9 @@ final class Folder {
     List<Path> visible = hidden.leaveOut(files);
     List<Path> parts = parts(visible, new PartManifests(inSight), options, notes);
     checkCounts(parts);
+    if (options.segment != null && !options.mixedIds) {
+      refuseTextBesideParts(parts);
+    }
     List<Input> inputs = new ArrayList<>();
     for (Path part : options.isOrdered() ? FileOrder.of(parts) : parts) {
       if (Files.size(part) == 0 && options.replacing && NEVER_EMPTY.matcher(name(part)).matches()) {
@@ -188,6 +192,21 @@ final class Folder {
           FileErrors.cannotRead(log.toString(), failure).detail()
               + ". It would show a table whose files also hold deleted rows; let the command look"
               + " there, or name the files to load");
+    }
+  }
+
+  /// Any text passes for households alone, so one file unlike an export's parts may be about them.
+  private static void refuseTextBesideParts(List<Path> files) {
+    Map<Boolean, List<Path>> byText =
+        files.stream().collect(partitioningBy(file -> name(file).matches("(?i)\\D*\\.txt")));
+    List<Path> texts = Objects.requireNonNull(byText.get(true));
+    List<Path> parts = Objects.requireNonNull(byText.get(false));
+    if (!texts.isEmpty()
+        && parts.size() > texts.size()
+        && parts.stream().allMatch(part -> series(part).equals(series(parts.getFirst())))) {
+      throw Inputs.refusal(
+          "%s is unlike the parts beside it, such as %s, so it may be a note; move it away, or name the files to load"
+              .formatted(texts.getFirst(), name(parts.getFirst())));
     }
   }
 

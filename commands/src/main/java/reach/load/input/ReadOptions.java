@@ -23,6 +23,11 @@ public final class ReadOptions {
   public static final String MIXED_IDS =
       "Take a household that is unlike the others, though it may be a header, comment or note.";
 
+  public static final String QUOTES =
+      "Whether \" quotes a cell. Default: it does, unless it seems to swallow rows.";
+  public static final String RAGGED_ROWS =
+      "Rows may lack cells at their end, or have extra empty ones.";
+
   /// The help of `--unended-line`, for each command that has it.
   public static final String UNENDED_LINE =
       "Take a last line with no line end, though it may be cut short.";
@@ -90,15 +95,10 @@ public final class ReadOptions {
       description = "The segment column holds lists, with this between segments.")
   private @Nullable String listSeparator;
 
-  @Option(
-      names = "--quotes",
-      negatable = true,
-      description = "Whether \" quotes a cell. Default: it does, unless it seems to swallow rows.")
+  @Option(names = "--quotes", negatable = true, description = QUOTES)
   public @Nullable Boolean quotes;
 
-  @Option(
-      names = "--ragged-rows",
-      description = "Rows may lack cells at their end, or have extra empty ones.")
+  @Option(names = "--ragged-rows", description = RAGGED_ROWS)
   public boolean raggedRows;
 
   @Option(
@@ -158,6 +158,11 @@ public final class ReadOptions {
   /// Says that all the segments under a prefix are replaced, so that a row outside it is refused.
   public void setReplacedPrefix(String prefix) {
     replacedPrefix = prefix;
+  }
+
+  /// Whether the user has said that each line is one ID.
+  public boolean hasWholeLines() {
+    return columns != null && columns.size() == 1;
   }
 
   public boolean needsLineEnd() {

@@ -60,16 +60,13 @@ final class ParquetColumn {
 
   /// For a leaf of byte arrays at any depth, whose values are looked at and not saved.
   static ParquetColumn ofText(ParquetFile file, ParquetField leaf, PageMemory memory) {
-    ParquetType.Spelling text = reader -> ParquetType.text(reader.getBinary().getBytesUnsafe());
+    ParquetType.Spelling text =
+        ParquetType.spelling(leaf.name(), leaf.element().type, true, ParquetType::text);
     return new ParquetColumn(file, leaf.name(), leaf, text, false, memory);
   }
 
   boolean isList() {
     return leaf.repetition() > 0;
-  }
-
-  boolean isText() {
-    return leaf.element().type == Type.BYTE_ARRAY;
   }
 
   /// The next row's value, or its list. Text of the JSON type is read as JSON.
@@ -93,7 +90,9 @@ final class ParquetColumn {
   private ColumnDescriptor descriptor() {
     SchemaElement element = leaf.element();
     var physical =
-        isText() ? PrimitiveTypeName.BINARY : PrimitiveTypeName.valueOf(element.type.name());
+        element.type == Type.BYTE_ARRAY
+            ? PrimitiveTypeName.BINARY
+            : PrimitiveTypeName.valueOf(element.type.name());
     var type = new PrimitiveType(Repetition.OPTIONAL, physical, element.type_length, name);
     return new ColumnDescriptor(new String[] {name}, type, leaf.repetition(), leaf.definition());
   }

@@ -66,7 +66,7 @@ record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, Lo
 
   private boolean isSearched(ParquetField leaf, String path) {
     if (!leaf.isLeaf()
-        || leaf.element().type != Type.BYTE_ARRAY
+        || !mayMarkRemovals(leaf.element().type, path)
         || !TEXTS.contains(ParquetType.of(leaf.element()))
         || isEncrypted(leaf)) {
       return false;
@@ -77,6 +77,14 @@ record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, Lo
       throw unsearched(path, "it is compressed with LZO");
     }
     return true;
+  }
+
+  private static boolean mayMarkRemovals(Type type, String path) {
+    return switch (type) {
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> true;
+      case INT32, INT64 -> OtherColumns.isSign(path);
+      case BOOLEAN, INT96, FLOAT, DOUBLE -> false;
+    };
   }
 
   private void read(Leaf leaf, ParquetFile group, long rowsBefore) throws IOException {

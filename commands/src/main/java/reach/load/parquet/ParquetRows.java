@@ -11,6 +11,7 @@ import reach.load.input.Ranges;
 import reach.load.input.ReadOptions;
 import reach.load.row.IdColumns;
 import reach.load.row.JsonCell;
+import reach.load.row.PairCheck;
 import reach.load.row.RowSink;
 import reach.load.row.Schema;
 import reach.load.row.SegmentLists;
@@ -24,14 +25,18 @@ public final class ParquetRows {
 
   private final ParquetFile file;
   private final List<ParquetField> fields;
+  private final List<String> names;
   private final IdColumns columns;
+  private final PairCheck pairs;
   private final ReadOptions options;
 
   private ParquetRows(ParquetFile file, Schema schema) {
     this.file = file;
     fields = ParquetField.allIn(file.footer().schema);
     schema.partitionedBy(file.partitionColumns());
-    columns = schema.require(fields.stream().map(ParquetField::name).toList());
+    names = fields.stream().map(ParquetField::name).toList();
+    columns = schema.require(names);
+    pairs = new PairCheck(schema);
     options = schema.options();
   }
 
@@ -71,14 +76,14 @@ public final class ParquetRows {
       JsonCell cell = next(segments, columns.segment());
       List<String> ids;
       if (segments != null && segments.isList() && cell instanceof JsonCell.Items(var items)) {
-        ids = segments.isText() ? lists.checked(items) : items;
+        ids = lists.checked(items);
       } else {
         ids = cell.segments(name(columns.segment()), columns.listed(), lists);
       }
-      sink.row(
-          next(households, columns.household()).household(name(columns.household())),
-          ids,
-          columns.hasOp() && next(ops, columns.op()).removes());
+      String household = next(households, columns.household()).household(name(columns.household()));
+      pairs.checkRecord(
+          names, columns, household, cell instanceof JsonCell.Items ? List.of() : ids);
+      sink.row(household, ids, columns.hasOp() && next(ops, columns.op()).removes());
       if (row % ROWS_BETWEEN_PROGRESS == 0) {
         sink.progress(file.start() + (long) (row * bytesPerRow));
       }

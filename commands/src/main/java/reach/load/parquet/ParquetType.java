@@ -83,7 +83,7 @@ enum ParquetType {
     };
   }
 
-  private static Spelling spelling(
+  static Spelling spelling(
       String name, Type type, boolean signed, Function<byte[], String> ofBytes) {
     return switch (type) {
       case INT32 ->

@@ -105,13 +105,15 @@ public final class Ids {
         switch (artifact) {
           case PADDING -> "--trim removes them, and --no-trim keeps them";
           case SPREADSHEET_VALUE -> "export the column as text" + ifMeant;
+          case TEXT_GUARD -> "export it without" + ifMeant;
+          case NULL_MARKER -> "leave out such rows" + ifMeant;
           case ESCAPE -> "export with quotes instead" + ifMeant;
           case CHECKSUM_LINE -> "keep only the digest" + ifMeant;
           case BYTES_PREFIX ->
               "export it without, or pass --verbatim-ids if every source writes it so";
           case CONTROL_CHARACTER,
               REPLACEMENT_CHARACTER,
-              NULL_MARKER,
+              SHORTENED,
               QUOTES,
               BRACKETS,
               PRINTED_OBJECT,

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import reach.load.input.BadInput;
@@ -23,7 +22,7 @@ public final class OtherColumns {
       Pattern.compile(
           TOOL
               + "((row|record|cdc|dml|change|segment|membership|metadata\\$)?"
-              + "(action|op|oper|operation|change|delta)(type|code|flag|\\$)?"
+              + "(action|op|oper|operation|change|delta)(type|kind|code|flag|\\$)?|rowkind"
               + "|(is)?(active|inactive|member|current)(flag)?|exp(date|time|at|ts)?"
               + "|.*until|(valid|effective)(to|through|thru)(date)?|ends?(date|time|at|on|ts))");
 
@@ -32,35 +31,28 @@ public final class OtherColumns {
   private static final Pattern CHANGING_WORD =
       Pattern.compile(
           "delet(?!t)|remov(?!ie)|expir|opt(ed)?out|\\bopt(ed)? out|un ?subscri|suppress|tombstone"
-              + "|ttl(?![ei])");
+              + "|ttl(?![ei])|\\b(valid|effective|eff|active) (to|through|thru|till|end)\\b"
+              + "|\\b(end(s|ed)?|exit(ed)?|left|revoked|deactivated|terminat(ed|ion))"
+              + " ?(date|datetime|dt|dttm|day|time|timestamp|ts|at|on)\\b");
 
   private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\h_.-]+|(?<=\\p{Ll})(?=\\p{Lu})");
 
-  private static final Set<String> REMOVALS =
-      Set.of(
-          "remove",
-          "removed",
-          "removal",
-          "delete",
-          "deleted",
-          "del",
-          "drop",
-          "dropped",
-          "exit",
-          "exited",
-          "expire",
-          "expired",
-          "inactive",
-          "unsubscribe",
-          "unsubscribed",
-          "optout",
-          "opt-out",
-          "opt_out",
-          "opted_out",
-          "revoke",
-          "revoked");
+  private static final String REMOVAL =
+      "(remov(e|ed|al)|delet(e|ed|ion)|exit(ed)?|expired?|inactive|unsubscribed?|opt(ed)? ?out"
+          + "|revoked?|ended|deactivated|suppressed)";
 
-  private static final int LONGEST_REMOVAL = "unsubscribed".length();
+  /// Matches a value's words. They may say what was left or why, as `Audience Exited` does, while
+  /// `Expired Warranty` names a thing.
+  private static final Pattern REMOVING_VALUE =
+      Pattern.compile(
+          "del|drop(ped)?|(\\w+ ){0,2}%s( (from|by|of|audience|segment|list)\\b.*)?"
+              .formatted(REMOVAL));
+
+  /// Each removal has one of these. They spare other values the patterns.
+  private static final List<String> ROOTS =
+      List.of("remov", "del", "drop", "ex", "activ", "unsub", "opt", "revok", "ended", "suppr");
+
+  private static final int LONGEST_REMOVAL = 32;
   private static final String MAY_CHANGE = "may say that some pairs are removed or expire";
 
   /// Text in quotes, as in JSON and Python, or a bare word between marks, as DuckDB and Athena
@@ -81,13 +73,16 @@ public final class OtherColumns {
   private final List<String> names;
   private final List<String> ignored;
   private final boolean[] watched;
+  private final boolean erasing;
+  private final Map<String, ChangeCodes.Column> codes = new HashMap<>();
 
   /// What [#checkField] has answered, by path.
   private final Map<String, Optional<String>> checkedFields = new HashMap<>();
 
   /// @param used the columns that are not among these
-  public OtherColumns(List<String> names, List<Integer> used, ReadOptions options) {
+  OtherColumns(List<String> names, List<Integer> used, ReadOptions options, ChangeCodes ofInput) {
     this.names = names;
+    erasing = options.erasing;
     watched = new boolean[names.size()];
     ignored = options.ignoredColumns.stream().map(Schema::plain).toList();
     for (int column = 0; column < watched.length; column++) {
@@ -97,6 +92,9 @@ public final class OtherColumns {
       if (watched[column]
           && (isChanging(name) || isChanging(name.substring(name.lastIndexOf('.') + 1)))) {
         throw refusal(name, MAY_CHANGE);
+      }
+      if (watched[column]) {
+        codes.put(name, ofInput.of(name, finding -> refusal(name, finding)));
       }
     }
   }
@@ -136,18 +134,49 @@ public final class OtherColumns {
   /// Checks a value of a watched column or field.
   public void checkValue(String path, String value) {
     checkValue(path, value, MOST_LEVELS);
+    ChangeCodes.Column column = codes.get(path);
+    if (column != null) {
+      column.note(value.trim());
+    }
   }
 
   private void checkValue(String path, String value, int levels) {
-    String word = value.strip();
+    // Cells of a fixed length are padded with zeros.
+    String word = value.trim().strip();
     if (levels > 0 && isStructured(word)) {
       checkItems(path, word, levels - 1);
-    } else if (!word.isEmpty()
-        && word.length() <= LONGEST_REMOVAL
-        && Character.isLetter(word.charAt(0))
-        && REMOVALS.contains(word.toLowerCase(Locale.ROOT))) {
+    } else if (!word.isEmpty() && (retracts(path, word) || saysRemoval(word))) {
       throw refusal(path, "says " + BadInput.quote(value));
     }
+  }
+
+  /// Whether a column of this name takes a row back with -1, as in ClickHouse and Materialize.
+  public static boolean isSign(String name) {
+    return List.of("sign", "mzdiff").contains(Schema.plain(name));
+  }
+
+  /// Flink and Paimon write `-D` and `-U`.
+  private static boolean retracts(String path, String word) {
+    return word.equals("-D") || word.equals("-U") || (word.equals("-1") && isSign(path));
+  }
+
+  private static boolean saysRemoval(String value) {
+    if (value.length() > LONGEST_REMOVAL
+        || !Character.isLetter(value.charAt(0))
+        || !Character.isLetter(value.charAt(value.length() - 1))) {
+      return false;
+    }
+    String lower = value.toLowerCase(Locale.ROOT);
+    for (String root : ROOTS) {
+      if (lower.contains(root)) {
+        return REMOVING_VALUE.matcher(words(value)).matches();
+      }
+    }
+    return false;
+  }
+
+  private static String words(String text) {
+    return BETWEEN_WORDS.matcher(text).replaceAll(" ").toLowerCase(Locale.ROOT);
   }
 
   /// Whether text may be an object or a list, as exports write a nested value into one cell.
@@ -169,13 +198,17 @@ public final class OtherColumns {
   }
 
   private static boolean isChanging(String name) {
-    String words = BETWEEN_WORDS.matcher(name).replaceAll(" ").toLowerCase(Locale.ROOT);
     return CHANGING_NAME.matcher(Schema.plain(name)).matches()
-        || CHANGING_WORD.matcher(words).find();
+        || CHANGING_WORD.matcher(words(name)).find();
   }
 
   private BadInput refusal(String path, String finding) {
     String name = BadInput.quote(path.strip());
+    if (erasing) {
+      return new BadInput(
+          "the column %s %s; if every row's household is to be erased, pass --ignore-column %s"
+              .formatted(name, finding, name));
+    }
     String asOp =
         names.contains(path)
             ? "pass --op-column " + name

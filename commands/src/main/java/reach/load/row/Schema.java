@@ -34,6 +34,7 @@ public final class Schema {
   private final Map<String, String> constants = new LinkedHashMap<>();
 
   private final Partitions partitions;
+  private final ChangeCodes changeCodes = new ChangeCodes();
 
   /// The columns that the input says it was partitioned by.
   private List<String> partitionedBy = List.of();
@@ -61,17 +62,23 @@ public final class Schema {
   /// Empty unless the names give an ID, and they or the constants the other. Refuses names that
   /// give either twice.
   public Optional<IdColumns> find(List<String> names) {
-    List<Integer> segments = segments(names);
+    List<Integer> segments =
+        segments(names).stream()
+            .filter(column -> !(options.namesSegment() && isIgnored(names.get(column))))
+            .toList();
     List<Integer> households = households(names);
     if (segments.isEmpty() && households.isEmpty()) {
       return Optional.empty();
     }
     List<String> all = new ArrayList<>(names);
     all.addAll(constants.keySet());
-    segments = segments.isEmpty() ? segments(all) : segments;
-    households = households.isEmpty() ? households(all) : households;
+    segments = withConstants(segments, segments(all), names.size(), all);
+    households = withConstants(households, households(all), names.size(), all);
     if (segments.isEmpty() || households.isEmpty()) {
       return Optional.empty();
+    }
+    if (options.namesSegment() && segments.getFirst() < names.size()) {
+      throw unwantedSegments(names.get(segments.getFirst()));
     }
     int segment = only(segments, all, "segment");
     int household = only(households, all, "household");
@@ -84,11 +91,6 @@ public final class Schema {
         partitions.requireWhole(all.get(id), partitionedBy, this::isUsed);
       }
     }
-    if (options.namesSegment() && segment < names.size()) {
-      throw new BadInput(
-          "it has a column of segments, where households alone were expected; to add or remove its"
-              + " pairs, use `reach load` with neither --segment nor --segment-from-name");
-    }
     boolean listed =
         options.listSeparator() != null || MANY_SEGMENTS.contains(plain(all.get(segment)));
     List<String> values = List.copyOf(constants.values());
@@ -96,18 +98,47 @@ public final class Schema {
     if (op == segment || op == household) {
       throw new BadInput("one column cannot hold both an ID and the op");
     }
-    var others = new OtherColumns(all, List.of(segment, household, op), options);
+    var others = new OtherColumns(all, List.of(segment, household, op), options, changeCodes);
     for (int constant = 0; constant < values.size(); constant++) {
       others.check(names.size() + constant, values.get(constant));
     }
     return Optional.of(new IdColumns(segment, household, op, listed, names.size(), values, others));
   }
 
+  /// A constant is a rival to a stored column, unless it is that column's copy in the path.
+  private static List<Integer> withConstants(
+      List<Integer> stored, List<Integer> amongAll, int firstConstant, List<String> all) {
+    List<String> taken = stored.stream().map(column -> plain(all.get(column))).toList();
+    return Stream.concat(
+            stored.stream(),
+            amongAll.stream()
+                .filter(at -> at >= firstConstant && !taken.contains(plain(all.get(at)))))
+        .toList();
+  }
+
+  private BadInput unwantedSegments(String column) {
+    return new BadInput(
+        "it has a column of segments, where households alone were expected; "
+            + (options.erasing
+                ? "to erase them from every segment, pass --ignore-column %s, and to take out only these pairs, use `reach load`"
+                    .formatted(BadInput.quote(column))
+                : "to add or remove its pairs, use `reach load` with neither --segment nor --segment-from-name"));
+  }
+
+  /// Judges what only all of the input's rows can show.
+  public void finish() {
+    changeCodes.finish();
+  }
+
+  private boolean isIgnored(String column) {
+    return options.ignoredColumns.stream().anyMatch(named -> plain(named).equals(plain(column)));
+  }
+
   private boolean isUsed(String column) {
     return !segments(List.of(column)).isEmpty()
         || !households(List.of(column)).isEmpty()
-        || Stream.concat(Stream.ofNullable(options.opColumn), options.ignoredColumns.stream())
-            .anyMatch(named -> plain(named).equals(plain(column)));
+        || (options.opColumn != null && plain(options.opColumn).equals(plain(column)))
+        || isIgnored(column);
   }
 
   /// For a format in which every file or row names its columns.

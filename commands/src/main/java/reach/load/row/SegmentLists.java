@@ -31,6 +31,11 @@ public final class SegmentLists {
   private static final Pattern OMISSION =
       Pattern.compile("(?s)(.*\\W)?\\d+ more( \\w+)?\\W*|.*[<\\[(]truncated.*");
 
+  /// What a left join gives a household with no segments, and Python's empty set. `NA` may be one.
+  private static final Pattern NO_LIST =
+      Pattern.compile(
+          "\\\\N|<NA>|set\\(\\)|NULL|null|None|NaN|nan|[\\[{(](NULL|null|None|nan)[\\]})]");
+
   private static final boolean[] IS_MARK = new boolean[128];
 
   static {
@@ -114,12 +119,15 @@ public final class SegmentLists {
 
   public List<String> split(String cell) {
     String bare = cell.strip();
-    // Python writes an empty set so, among others such as {'a', 'b'}.
-    if (bare.isEmpty() || (bare.equals("set()") && !verbatim)) {
+    if (bare.isEmpty() || (isNoList(bare) && !verbatim && !allowed.contains(bare))) {
       return List.of();
     }
     learn(cell);
     return BracketList.opens(bare) ? bracketed(inBrackets(cell, bare)) : checked(plain(cell, bare));
+  }
+
+  private static boolean isNoList(String cell) {
+    return cell.length() <= "{NULL}".length() && NO_LIST.matcher(cell).matches();
   }
 
   /// Takes the items of a list in brackets. Some writers leave those off a list of one, and the
@@ -140,6 +148,10 @@ public final class SegmentLists {
 
   /// Refuses a list with an item that is more than a segment's ID.
   public List<String> checked(List<String> items) {
+    // A left join gathers one null for a household with no segments.
+    if (items.size() == 1 && items.getFirst().isEmpty()) {
+      return List.of();
+    }
     String last = items.isEmpty() ? "" : items.getLast();
     if (last.contains("more") || last.contains("trunc")) {
       refuseCut(last, OMISSION.matcher(last).matches());

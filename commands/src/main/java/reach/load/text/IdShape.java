@@ -19,6 +19,11 @@ enum IdShape {
   static final Pattern COMMENT_MARK = Pattern.compile("#+|--+|//+|/\\*+|;+");
 
   private static final Pattern DIGITS = Pattern.compile("\\d+");
+
+  /// IPv6 or MAC. A time of day has fewer colons.
+  private static final Pattern NETWORK_ADDRESS =
+      Pattern.compile("(?=[\\p{XDigit}:./]++$)(.*::.*|([^:]*+:){5}.*)");
+
   private static final int DATE_LENGTH = "2027-01-06".length();
 
   /// @param id has no spaces around it
@@ -43,7 +48,7 @@ enum IdShape {
 
   /// Base64 ends in equals signs.
   private static boolean hasSignInside(String id) {
-    return id.indexOf(':') >= 0
+    return (id.indexOf(':') >= 0 && !NETWORK_ADDRESS.matcher(id).matches())
         || id.indexOf('|') >= 0
         || (id.indexOf('=') >= 0 && !id.endsWith("="));
   }

@@ -22,6 +22,7 @@ import reach.load.row.JsonCell.Items;
 import reach.load.row.JsonCell.NotIds;
 import reach.load.row.JsonCell.Text;
 import reach.load.row.OtherColumns;
+import reach.load.row.PairCheck;
 import reach.load.row.RowSink;
 import reach.load.row.Schema;
 import reach.load.row.SegmentLists;
@@ -54,6 +55,7 @@ public final class JsonRows {
   private final int sampleBytes;
 
   private final SegmentLists lists;
+  private final PairCheck pairs;
   private final AbsentLists absentLists;
   private final Map<List<String>, Shape> shapes = new HashMap<>();
   private final List<String> names = new ArrayList<>();
@@ -64,6 +66,7 @@ public final class JsonRows {
     this.schema = schema;
     this.sink = sink;
     this.sampleBytes = sampleBytes;
+    pairs = new PairCheck(schema);
     absentLists = new AbsentLists(schema, sink);
     lists = new SegmentLists(schema.options(), sink.listSigns());
   }
@@ -147,11 +150,12 @@ public final class JsonRows {
         check(columns.others(), names.get(column), values.get(column));
       }
     }
-    sink.row(
-        cell(columns, columns.household()).household(shape.name(columns.household())),
-        cell(columns, columns.segment())
-            .segments(shape.name(columns.segment()), columns.listed(), lists),
-        columns.hasOp() && cell(columns, columns.op()).removes());
+    String household =
+        cell(columns, columns.household()).household(shape.name(columns.household()));
+    JsonCell cell = cell(columns, columns.segment());
+    List<String> ids = cell.segments(shape.name(columns.segment()), columns.listed(), lists);
+    pairs.checkRecord(shape.names, columns, household, cell instanceof Items ? List.of() : ids);
+    sink.row(household, ids, columns.hasOp() && cell(columns, columns.op()).removes());
   }
 
   private void noteAbsentList(long line, IdColumns columns) {

@@ -21,6 +21,9 @@ public final class ListShape {
   /// Notes in words run to more lines.
   private static final int MOST_PHRASES = 20;
 
+  /// Lists that are joined have at least so many lines on average.
+  private static final int LINES_TO_A_SEAM = 10;
+
   private static final int MOST_STEMS = 20;
   private static final int STEMS_COMPARED = 500;
   private static final int LONG_CODE = 5;
@@ -67,6 +70,9 @@ public final class ListShape {
   /// The length of the shortest code, but for a few that may be strays.
   private final int usualLeast;
 
+  /// The length of the longest ID, but for a few that may each be two.
+  private final int usualMost;
+
   /// Whether the codes' letters vary. Such an ID now and then has no digit, or starts with `--`.
   private final boolean random;
 
@@ -80,6 +86,9 @@ public final class ListShape {
     codes = all.size();
     usualLeast =
         all.stream().mapToInt(String::length).sorted().skip(MOST_STRAYS).findFirst().orElse(0);
+    int longest = Math.max(Math.min(MOST_STRAYS, size / 2), size / LINES_TO_A_SEAM);
+    usualMost =
+        ids.stream().mapToInt(String::length).sorted().limit(size - longest).max().orElse(0);
     List<String> bare = all.stream().filter(id -> !id.contains("@")).toList();
     lengths = bare.stream().mapToInt(String::length).sorted().toArray();
     long stems = bare.stream().limit(STEMS_COMPARED).map(IdShape::stem).distinct().count();
@@ -89,6 +98,35 @@ public final class ListShape {
   /// How many of the IDs are codes.
   int codes() {
     return codes;
+  }
+
+  boolean isOverlong(int length) {
+    return length > usualMost;
+  }
+
+  boolean hasOneLength() {
+    return lengths.length > 0 && lengths[0] == usualMost;
+  }
+
+  boolean isRandom() {
+    return random;
+  }
+
+  /// Whether a cell is an ID, and no word of a title: one like this list's, or a digest.
+  static boolean isIdBeside(String cell, List<String> ids) {
+    return IdShape.of(cell) == IdShape.CODE
+        && ((cell.length() >= LONG_RANDOM_CODE && PLAIN_ID.matcher(cell).matches())
+            || isGenerated(cell)
+            || ids.stream().limit(STEMS_COMPARED).anyMatch(id -> areAlike(cell, id)));
+  }
+
+  private static boolean areAlike(String one, String other) {
+    return (one.contains("@") && other.contains("@"))
+        || (one.length() == other.length()
+            && one.length() >= LONG_RANDOM_CODE
+            && !one.contains("."))
+        || (Math.abs(one.length() - other.length()) <= 1
+            && IdShape.stem(one).equals(IdShape.stem(other)));
   }
 
   /// Whether a line has a shape that the list does not.

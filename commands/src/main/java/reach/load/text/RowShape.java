@@ -84,7 +84,10 @@ final class RowShape {
           row,
           endsInList
               ? "; its lists have another separator, so the header may lack a column's name"
-              : "; put quotes around a cell that contains the delimiter, or name every column");
+              : "; put quotes around a cell that contains the delimiter, or "
+                  + (options.erasing && header.line() == 0
+                      ? "pass --whole-lines"
+                      : "name every column"));
     }
     if (width == 0) {
       width = cells;

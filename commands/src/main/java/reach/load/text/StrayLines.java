@@ -1,15 +1,17 @@
 package reach.load.text;
 
-import static java.util.stream.Collectors.toSet;
+import static reach.load.row.PairCheck.isTotal;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import reach.load.input.BadInput;
 import reach.load.input.ReadOptions;
 import reach.load.row.IdColumns;
@@ -27,15 +29,23 @@ final class StrayLines {
   private static final int FEWEST_ABOVE_TRAILER = 3;
   private static final int CELLS_COMPARED = 500;
 
-  private static final Set<String> TOTALS =
-      Set.of("Total", "Totals", "TOTAL", "Total:", "Grand Total", "Grand total", "Subtotal");
+  private static final Pattern SIZED_TYPE =
+      Pattern.compile("(?i)(u?int|float|utf|n?varchar|[iu](?=32|64))\\d{1,3}");
+
+  private static final Pattern SUBTOTAL = Pattern.compile("(?i)\\W*((sub)?total|count|sum)\\W*");
 
   private final IdColumns columns;
   private final ReadOptions options;
   private final ColumnNames columnNames = new ColumnNames();
   private final SequencedSet<String> households = new LinkedHashSet<>();
-  private final Set<String> firstStems;
-  private final boolean allStartAsComments;
+  private final SequencedSet<String> firstCells = new LinkedHashSet<>();
+  private final Set<String> firstStems = new HashSet<>();
+  private boolean allStartAsComments = true;
+
+  /// Null if rows have several cells, as a line with too much then has too many.
+  private final @Nullable DoubleLines doubleLines;
+
+  private final boolean startsWithTypes;
 
   /// Whether a space would rather set a date or a remark apart than be part of an ID.
   private final boolean refusesSpaces;
@@ -50,6 +60,7 @@ final class StrayLines {
   private String lastSegment = "";
   private String lastHousehold = "";
   private long rows;
+  private long rowsOfLastSegment;
 
   StrayLines(TextHeader header, ReadOptions options) {
     this.columns = header.columns();
@@ -59,9 +70,9 @@ final class StrayLines {
         .filter(household -> !header.names().contains(household))
         .forEach(this::learn);
     shape = new ListShape(households);
-    List<String> firstCells = header.cells(0).stream().distinct().limit(CELLS_COMPARED).toList();
-    firstStems = firstCells.stream().map(IdShape::stem).collect(toSet());
-    allStartAsComments = firstCells.stream().allMatch(IdShape::isComment);
+    header.cells(0).stream().distinct().limit(CELLS_COMPARED).forEach(this::learnFirstCell);
+    doubleLines = header.names().size() == 1 ? new DoubleLines(header) : null;
+    startsWithTypes = header.line() > 0 && startsWithTypes(header);
     for (CsvRecord row : header.sample()) {
       if (row.getFieldCount() > Math.max(columns.segment(), columns.household())) {
         householdBySegment.merge(
@@ -69,6 +80,25 @@ final class StrayLines {
             Ids.unpadded(row.getField(columns.household())),
             (one, other) -> one.equals(other) ? one : "");
       }
+    }
+  }
+
+  /// Whether the first row is a second line of the header, as in `String,UInt64`.
+  private static boolean startsWithTypes(TextHeader header) {
+    List<String> households = header.cells(header.columns().household());
+    List<String> segments = header.cells(header.columns().segment());
+    return ListShape.mayBeHeader(households)
+        && (SIZED_TYPE.matcher(households.getFirst()).matches()
+            || (households.size() > FEWEST_BESIDE_SEGMENTS
+                && ListShape.mayBeHeader(segments)
+                && segments.lastIndexOf(segments.getFirst()) == 0
+                && !segments.getFirst().contains("/")));
+  }
+
+  private void learnFirstCell(String cell) {
+    if (firstCells.add(cell)) {
+      firstStems.add(IdShape.stem(cell));
+      allStartAsComments &= IdShape.isComment(cell);
     }
   }
 
@@ -86,8 +116,8 @@ final class StrayLines {
 
   /// @param written the row's household
   /// @param segment its cell for the segment, or the one that the path or an option gives
-  /// @param isLast may wait for a stream's next row, so it is asked only of a likely trailer
-  void check(CsvRecord row, String written, String segment, BooleanSupplier isLast) {
+  /// @param below may wait for a stream's next row, so it is asked only of a line in doubt
+  void check(CsvRecord row, String written, String segment, Lookahead below) {
     String household = Ids.unpadded(written);
     if (refusesSpaces && household.indexOf(' ') >= 0) {
       throw refusal(row, written, "has a space, so it may be more than an ID", "--whole-lines");
@@ -96,6 +126,9 @@ final class StrayLines {
       return;
     }
     String first = row.getField(0);
+    if (rows < ENOUGH_HOUSEHOLDS && !first.isBlank()) {
+      learnFirstCell(Ids.unpadded(first));
+    }
     if ((isTotal(first) || isComment(first)) && !isAllowed(first)) {
       throw refusal(
           row,
@@ -103,23 +136,38 @@ final class StrayLines {
           isTotal(first) ? "looks like a row of totals" : "looks like a comment",
           columns.segment() == 0 ? "--allow-segment " + BadInput.quote(first) : "--mixed-ids");
     }
-    if (columns.isStored(columns.household()) && !options.mixedIds) {
-      checkHousehold(row, written, household, segment, isLast);
+    if (!segment.equals(lastSegment)) {
+      if (isSubtotal(segment, household) && !options.allowedSegments.contains(segment)) {
+        throw refusal(
+            row,
+            written,
+            "looks like a row of totals",
+            "--allow-segment " + BadInput.quote(segment));
+      }
+      rowsOfLastSegment = 0;
     }
+    if (columns.isStored(columns.household()) && !options.mixedIds) {
+      checkHousehold(row, written, household, segment, below);
+      checkOneId(row, written, household, below);
+    }
+    rowsOfLastSegment++;
     lastSegment = segment;
     lastHousehold = household;
     rows++;
   }
 
   private void checkHousehold(
-      CsvRecord row, String written, String household, String segment, BooleanSupplier isLast) {
+      CsvRecord row, String written, String household, String segment, Lookahead below) {
     if (columnNames.standsOut(household)) {
       throw refusal(row, written, "looks like the header of a joined file", "--mixed-ids");
+    }
+    if (rows == 0 && startsWithTypes) {
+      throw refusal(row, written, "looks like a second line of the header", "--mixed-ids");
     }
     if (households.size() < ENOUGH_HOUSEHOLDS && learn(household)) {
       shape = new ListShape(households);
     }
-    if (!isOfTheList(segment) && mayBeTrailer(household) && isLast.getAsBoolean()) {
+    if (!isOfTheList(segment) && mayBeTrailer(household) && !below.hasNext()) {
       throw refusal(
           row,
           written,
@@ -137,6 +185,43 @@ final class StrayLines {
           "is unlike the other rows, so it may be a comment, a note or the header of a joined file",
           "--mixed-ids");
     }
+  }
+
+  private void checkOneId(CsvRecord row, String written, String household, Lookahead below) {
+    if (doubleLines == null) {
+      return;
+    }
+    if (!options.hasWholeLines() && DoubleLines.hasTwoColumns(household)) {
+      throw refusal(row, written, "may be two columns", "keep only the ID", "--mixed-ids");
+    }
+    if (doubleLines.isSeam(
+        household,
+        shape,
+        lastHousehold,
+        () -> below.peek().map(next -> Ids.unpadded(next.getField(0))).orElse(""))) {
+      throw refusal(
+          row,
+          written,
+          "may be two lines, where files were joined with no line end",
+          "split it",
+          "--mixed-ids");
+    }
+  }
+
+  /// As in `cars Count,40`: the segment above with a word, and a number unlike the households.
+  private boolean isSubtotal(String segment, String household) {
+    if (rows == 0
+        || segment.indexOf(' ') < 0
+        || !(segment.startsWith(lastSegment + " ") || segment.endsWith(" " + lastSegment))
+        || RowCount.labelLength(household) > 0) {
+      return false;
+    }
+    boolean counts = household.equals(Long.toString(rowsOfLastSegment));
+    boolean saysSo = SUBTOTAL.matcher(segment.replace(lastSegment, "")).matches();
+    boolean isUnlike =
+        RowCount.labelLength(lastHousehold) > 0
+            || Math.abs(household.length() - lastHousehold.length()) > 1;
+    return isUnlike ? counts || saysSo : counts && saysSo;
   }
 
   /// Whether it alone ends in the count of rows, as `TRL0000006` does below six other codes. A
@@ -172,8 +257,7 @@ final class StrayLines {
   /// `--whole-lines` that IDs may have spaces.
   private boolean isSaidToBeAnId(String household) {
     IdShape odd = IdShape.of(household);
-    return options.columns != null
-        && options.columns.size() == 1
+    return options.hasWholeLines()
         && ((rows == 0 && odd == IdShape.WORD) || (options.erasing && odd == IdShape.PHRASE));
   }
 
@@ -208,19 +292,15 @@ final class StrayLines {
         && !householdBySegment.getOrDefault(Ids.unpadded(segment), household).equals(household);
   }
 
-  /// Its first character spares most cells the cost of hashing.
-  private static boolean isTotal(String first) {
-    return !first.isEmpty() && Character.isUpperCase(first.charAt(0)) && TOTALS.contains(first);
-  }
-
   /// `#sale` is a good segment. A comment has a space after its mark, or is a row that was put out
-  /// of use.
+  /// of use. A random code starts with such a mark by chance.
   private boolean isComment(String first) {
     if (columns.household() == 0 || allStartAsComments || !IdShape.isComment(first)) {
       return false;
     }
     String rest = IdShape.COMMENT_MARK.matcher(first).replaceFirst("");
-    return rest.startsWith(" ") || rest.contains("/") || firstStems.contains(IdShape.stem(rest));
+    return (rest.startsWith(" ") || rest.contains("/") || firstStems.contains(IdShape.stem(rest)))
+        && (first.startsWith("#") || !new ListShape(firstCells).isAsRandom(first));
   }
 
   private boolean isAllowed(String first) {
@@ -228,10 +308,15 @@ final class StrayLines {
   }
 
   /// A rule on the ID itself names the cause better, so it comes first.
-  private BadInput refusal(CsvRecord row, String household, String finding, String remedy) {
+  private BadInput refusal(CsvRecord row, String household, String finding, String option) {
+    return refusal(row, household, finding, "remove the line", option);
+  }
+
+  private BadInput refusal(
+      CsvRecord row, String household, String finding, String remedy, String option) {
     var _ = new Ids(options).household(household);
     return new BadInput(
-        "%s %s; remove the line, or pass %s if it is meant"
-            .formatted(BadInput.quote(row.getFields()), finding, remedy));
+        "%s %s; %s, or pass %s if it is meant"
+            .formatted(BadInput.quote(row.getFields()), finding, remedy, option));
   }
 }

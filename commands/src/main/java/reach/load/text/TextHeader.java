@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import reach.api.IdLimits;
 import reach.load.input.BadInput;
 import reach.load.input.ReadOptions;
@@ -51,14 +52,14 @@ public record TextHeader(
 
   private static final int MOST_PROVIDERS = 20;
 
+  /// A title may have a line such as `Q1-2027`. More of them are a list.
+  private static final int MOST_CODES_IN_TITLE = 2;
+
   /// How many bytes the whole lines at the start of a slow pipe take, or 0 if they are too few to
   /// find the header. Only the next line can tell whether a lone word is a header or a household,
   /// and a header may still follow what looks like a title.
   public static int usableLines(byte[] start) {
-    int end = start.length;
-    while (end > 0 && start[end - 1] != '\n') {
-      end--;
-    }
+    int end = wholeLines(start);
     List<String> lines =
         new String(start, 0, end, UTF_8)
             .lines()
@@ -69,6 +70,15 @@ public record TextHeader(
     List<String> rest = lines.stream().dropWhile(TITLE.asMatchPredicate()).toList();
     boolean tooFew = rest.isEmpty() || (rest.size() == 1 && isName(rest.getFirst()));
     return tooFew && lines.size() <= MOST_TITLE_LINES + 1 ? 0 : end;
+  }
+
+  /// How many bytes there are up to the last line end.
+  static int wholeLines(byte[] start) {
+    int end = start.length;
+    while (end > 0 && start[end - 1] != '\n') {
+      end--;
+    }
+    return end;
   }
 
   /// The delimiter is the one that splits a line into the wanted column names.
@@ -99,6 +109,22 @@ public record TextHeader(
       }
     }
     return true;
+  }
+
+  /// Whether a stream has yet to give the rows by which the others are judged. Only a second row
+  /// shows whether the first starts with its number.
+  boolean lacksRows(Schema schema) {
+    List<CsvRecord> rows =
+        sample.stream()
+            .filter(row -> !row.getField(0).startsWith("# ") && !schema.namesIds(row.getFields()))
+            .limit(2)
+            .toList();
+    return rows.isEmpty()
+        || (rows.size() == 1
+            && columns.listed()
+            && schema.options().listSeparator() == null
+            && rows.getFirst().getFieldCount() == names.size() + 1
+            && rows.getFirst().getField(0).matches("[01]"));
   }
 
   /// Whether the ID columns' names have spaces around them, as in `segment, household`.
@@ -256,8 +282,13 @@ public record TextHeader(
 
     /// Sorting or joining files can put rows above the header, and those are not a title.
     private void refuseRowsAbove(TextHeader header) {
-      for (CsvRecord row : rows(header.delimiter)) {
-        if (row.getStartingLineNumber() < header.line && !isTitle(row.getFields(), header)) {
+      List<CsvRecord> above =
+          rows(header.delimiter).stream()
+              .takeWhile(row -> row.getStartingLineNumber() < header.line)
+              .toList();
+      boolean isList = above.stream().filter(Search::isLoneCode).count() > MOST_CODES_IN_TITLE;
+      for (CsvRecord row : above) {
+        if ((isList && isLoneCode(row)) || !isTitle(row.getFields(), header)) {
           sink.atLine(row.getStartingLineNumber());
           throw new BadInput(
               ("%s looks like a row, but the header is below it, on line %d; pass --skip-title"
@@ -272,9 +303,16 @@ public record TextHeader(
       }
     }
 
+    private static boolean isLoneCode(CsvRecord row) {
+      return hasOneCell(row) && IdShape.of(Ids.unpadded(row.getField(0))) == IdShape.CODE;
+    }
+
     /// Whether a line cannot be a row: it has another width, an empty ID, or one cell in words that
     /// is unlike the households.
     private boolean isTitle(List<String> cells, TextHeader header) {
+      if (holdsHousehold(cells, header)) {
+        return false;
+      }
       IdColumns columns = header.columns;
       int filled = RowShape.filled(cells);
       List<String> ids = header.idCells(cells);
@@ -289,6 +327,19 @@ public record TextHeader(
           && TITLE.matcher(first).matches()
           && (first.startsWith("# ")
               || header.cells(0).stream().noneMatch(TITLE.asMatchPredicate()));
+    }
+
+    /// A joined file may have other columns, or another delimiter. A title starts with words.
+    private static boolean holdsHousehold(List<String> cells, TextHeader header) {
+      List<String> households = header.cells(header.columns.household());
+      List<String> parts =
+          Stream.of(String.join(",", cells).split("[,\t;|]", -1)).map(Ids::unpadded).toList();
+      String first = parts.getFirst();
+      if (TITLE.matcher(first).matches()) {
+        return DoubleLines.hasTwoColumns(first)
+            && ListShape.isIdBeside(first.split(" ", 2)[0], households);
+      }
+      return parts.stream().anyMatch(part -> ListShape.isIdBeside(part, households));
     }
 
     /// Only a list of households can do without a header, as its columns cannot be swapped.
@@ -319,7 +370,9 @@ public record TextHeader(
               .formatted(
                   BadInput.quote(first),
                   schema.wanted(),
-                  options.erasing ? "in a header" : "with --columns"));
+                  options.erasing
+                      ? "in a header, or pass --whole-lines if it is one ID"
+                      : "with --columns"));
     }
 
     private TextHeader supplied(List<String> names) {

@@ -8,10 +8,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +19,7 @@ import reach.load.input.ReadOptions;
 import reach.load.row.BracketList;
 import reach.load.row.IdColumns;
 import reach.load.row.Ids;
+import reach.load.row.PairCheck;
 import reach.load.row.RowSink;
 import reach.load.row.Schema;
 import reach.load.row.SegmentLists;
@@ -47,6 +47,7 @@ public final class TextRows {
   private final SegmentLists lists;
   private final RowShape shape;
   private final StrayLines strays;
+  private final PairCheck pairs;
 
   /// Whether the header has spaces around its names, and the user has not said what to do.
   private final boolean padded;
@@ -74,15 +75,26 @@ public final class TextRows {
     this.lists = new SegmentLists(options, sink.listSigns());
     this.shape = new RowShape(header, lists, options);
     this.strays = new StrayLines(header, options);
+    this.pairs = new PairCheck(schema);
     this.padded = options.trim == null && header.padded();
   }
 
   public static void read(LineEnd in, int sampleBytes, Schema schema, RowSink sink)
       throws IOException {
     byte[] start = in.readNBytes(Math.min(TextHeader.SAMPLE_BYTES, sampleBytes));
-    var rows = new TextRows(TextHeader.find(start, schema, sink), schema, sink);
-    if (start.length < Math.min(TextHeader.SAMPLE_BYTES, sampleBytes)) {
-      rows.strays.checkWhole(rows.header);
+    boolean isWhole = start.length < Math.min(TextHeader.SAMPLE_BYTES, sampleBytes);
+    TextHeader header = TextHeader.find(start, schema, sink);
+    while (!isWhole && start.length < TextHeader.SAMPLE_BYTES && header.lacksRows(schema)) {
+      byte[] more = Arrays.copyOf(start, TextHeader.SAMPLE_BYTES);
+      int count = in.read(more, start.length, more.length - start.length);
+      isWhole = count < 0;
+      start = Arrays.copyOf(more, start.length + Math.max(0, count));
+      int lines = isWhole ? start.length : TextHeader.wholeLines(start);
+      header = TextHeader.find(Arrays.copyOf(start, lines), schema, sink);
+    }
+    var rows = new TextRows(header, schema, sink);
+    if (isWhole) {
+      rows.strays.checkWhole(header);
     }
     rows.readRows(new SequenceInputStream(new ByteArrayInputStream(start), in), in);
   }
@@ -101,8 +113,7 @@ public final class TextRows {
             .maxBufferSize(longest)
             .build(TextHeader.handler(longest), in)) {
       rows.skipLines(Math.max(0, header.line() - 1));
-      Iterator<CsvRecord> each = rows.iterator();
-      BooleanSupplier isLast = () -> !each.hasNext();
+      var each = new Lookahead(rows.iterator());
       while (each.hasNext()) {
         CsvRecord row = each.next();
         if (row.getStartingLineNumber() > header.line()) {
@@ -125,7 +136,7 @@ public final class TextRows {
                         ? "its household is shorter than all the others"
                         : "a shortened ID would take out another's pairs"));
           }
-          readRow(row, isLast);
+          readRow(row, each);
         }
       }
     } catch (CsvParseException e) {
@@ -154,11 +165,13 @@ public final class TextRows {
 
   /// The length of a list says nothing of its last ID's.
   private boolean mayTakeOutABystander(CsvRecord row, LineEnd end) {
-    return (options.erasing || removesByItsLastCell(row)) && (end.mayCutId() || columns.listed());
+    return removesByItsLastCell(row) && (end.mayCutId() || columns.listed());
   }
 
   private boolean removesByItsLastCell(CsvRecord row) {
-    return (options.remove || (columns.hasOp() && !IdColumns.adds(cell(row, columns.op()))))
+    return (options.erasing
+            || options.remove
+            || (columns.hasOp() && !IdColumns.adds(cell(row, columns.op()))))
         && (columns.holdsId(row.getFieldCount() - 1) || shape.runsOn(row));
   }
 
@@ -191,16 +204,15 @@ public final class TextRows {
     return isHeader(row);
   }
 
-  private void readRow(CsvRecord row, BooleanSupplier isLast) {
+  private void readRow(CsvRecord row, Lookahead below) {
     shape.check(row);
     checkOtherCells(row);
     String household = unpad(cell(row, columns.household()));
     String segment = cell(row, columns.segment());
-    strays.check(row, household, segment, isLast);
-    sink.row(
-        household,
-        columns.listed() ? segments(row, segment) : List.of(unpad(segment)),
-        columns.hasOp() && IdColumns.removes(cell(row, columns.op())));
+    strays.check(row, household, segment, below);
+    List<String> ids = columns.listed() ? segments(row, segment) : List.of(unpad(segment));
+    pairs.checkCells(header.names(), columns, household, ids);
+    sink.row(household, ids, columns.hasOp() && IdColumns.removes(cell(row, columns.op())));
   }
 
   private void checkOtherCells(CsvRecord row) {
@@ -219,6 +231,11 @@ public final class TextRows {
     if (!shape.runsOn(row)) {
       return split(list);
     }
+    if (endsInTheHeader(row)) {
+      throw new BadInput(
+          BadInput.quote(row.getFields())
+              + " ends in the header; load the files that were joined one by one");
+    }
     lists.learnRunOn(header.delimiter());
     ranOn = true;
     List<String> all = new ArrayList<>();
@@ -230,6 +247,11 @@ public final class TextRows {
     }
     lists.ranOn(header.delimiter());
     return all;
+  }
+
+  private boolean endsInTheHeader(CsvRecord row) {
+    return row.getField(row.getFieldCount() - 1).equals(header.names().getLast())
+        && String.join("\n", row.getFields()).endsWith(String.join("\n", header.names()));
   }
 
   /// Where lists run on, a cell may have been quoted to keep one segment whole.

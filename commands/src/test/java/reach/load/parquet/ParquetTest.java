@@ -26,7 +26,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reach.load.Loaded;
 import reach.load.input.Input;
 import reach.load.input.Ranges;
-import reach.load.row.OtherColumns;
 import reach.load.row.Schema;
 
 class ParquetTest {
@@ -68,6 +67,25 @@ class ParquetTest {
     assertThat(offsets).hasSizeGreaterThan(9).isSorted();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[7101, -7102] AS segments, 'h1' AS household",
+        "'a' AS segment, 'h1' AS household, -1::TINYINT AS sign",
+        "'a' AS segment, 'h1' AS household, unnest(['I', 'D']) AS chg",
+        "unnest(['a', 'segment_id']) AS segment, unnest(['h1', 'household_id']) AS household",
+        "unnest(['a', 'Total']) AS segment, unnest(['h1', '1']) AS household"
+      })
+  void removalsHeadersAndTotalsAreRefusedAsInText(String columns) throws Exception {
+    assertThat(Loaded.file(write("SELECT " + columns, "")).refusal()).contains("pass --");
+  }
+
+  @Test
+  void aColumnOfFixedLengthIsSearchedForRemovals() throws Exception {
+    Path file = Path.of(ParquetTest.class.getResource("fixed-length-op.parquet").toURI());
+    assertThat(Loaded.file(file).refusal()).contains("row 2", "delete");
+  }
+
   @Test
   void anOpColumnDecidesEachRow() throws Exception {
     String rows = "SELECT 'a' AS segment, 1 AS household, unnest([%s]) AS action";
@@ -98,7 +116,8 @@ class ParquetTest {
     Path flat = write("SELECT 1.5 AS x, %s AS Household_ID, 'a' AS Segment".formatted(value), "");
     assertThat(Loaded.files(flat).saved()).containsExactly("a>" + id);
     Path listed = write("SELECT [%s] AS segments, %s AS household".formatted(value, value), "");
-    assertThat(Loaded.files(listed).saved()).containsExactly(id + ">" + id);
+    String[] options = id.startsWith("-") ? new String[] {"--allow-segment=" + id} : new String[0];
+    assertThat(Loaded.file(listed, options).saved()).containsExactly(id + ">" + id);
   }
 
   @ParameterizedTest
@@ -381,7 +400,10 @@ class ParquetTest {
       Path path = write(query, ", ROW_GROUP_SIZE 2048, COMPRESSION " + codec);
       try (Ranges bytes = Ranges.of(path)) {
         ParquetFile file = ParquetFile.allIn(bytes, Files.size(path)).getFirst();
-        var columns = new OtherColumns(List.of("meta"), List.of(), Loaded.options());
+        var columns =
+            new Schema(new Input.Held("", ByteBuffer.allocate(0)), Loaded.options())
+                .require(List.of("meta", "segment", "household"))
+                .others();
         var row = new AtomicLong();
         var others = new ParquetOthers(file, columns, 1000, row::set);
         assertThatThrownBy(() -> others.check(ParquetField.allIn(file.footer().schema)))

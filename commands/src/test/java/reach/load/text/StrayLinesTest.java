@@ -1,11 +1,9 @@
 package reach.load.text;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static reach.load.Loaded.erase;
 
-import java.io.ByteArrayInputStream;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -17,9 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import picocli.CommandLine;
-import reach.load.HouseholdFiles;
-import reach.load.LoadReport;
 import reach.load.Loaded;
 
 /// Headers, comments and notes that tools and people leave among IDs, and IDs that only look so.
@@ -52,20 +47,6 @@ class StrayLinesTest {
         lines(count, n -> "user" + n + "@example.com"),
         lines(count, _ -> digest(64)),
         lines(count, _ -> uuid()));
-  }
-
-  private static Loaded erase(String text, String... options) {
-    List<String> erased = new ArrayList<>();
-    LoadReport report =
-        CommandLine.populateCommand(new HouseholdFiles(), options)
-            .read(
-                List.of(Path.of("-")),
-                new ByteArrayInputStream(text.getBytes(UTF_8)),
-                households -> {
-                  erased.addAll(households);
-                  return 1;
-                });
-    return new Loaded(erased, report);
   }
 
   @ParameterizedTest

@@ -1,0 +1,66 @@
+package reach.load.row;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import reach.load.input.BadInput;
+
+/// Finds a column of one input that holds nothing but the letters with which a log of changes marks
+/// its rows, such as `I`, `U` and `D`. Grades and parties have a `D` too, but beside other letters.
+final class ChangeCodes {
+  /// Each set in the order of its characters.
+  private static final Pattern OF_CHANGES = Pattern.compile("DIU?|DU|AC?DM?U?|CDR?U?|AR|\\+-");
+
+  /// By then a column has shown its other values, and a long input need not end first.
+  private static final int ENOUGH_VALUES = 1000;
+
+  private static final int MOST_COLUMNS = 1024;
+
+  private final Map<String, Column> columns = new LinkedHashMap<>();
+
+  /// What one column has held.
+  static final class Column {
+    private final Function<String, BadInput> refusal;
+    private final SortedSet<String> codes = new TreeSet<>();
+    private boolean hasOtherValues;
+    private long values;
+
+    private Column(Function<String, BadInput> refusal) {
+      this.refusal = refusal;
+    }
+
+    void note(String value) {
+      hasOtherValues |= value.length() > 1;
+      if (!hasOtherValues && !value.isEmpty()) {
+        codes.add(String.valueOf(Character.toUpperCase(value.charAt(0))));
+        if (++values % ENOUGH_VALUES == 0) {
+          judge();
+        }
+      }
+    }
+
+    private void judge() {
+      if (!hasOtherValues && OF_CHANGES.matcher(String.join("", codes)).matches()) {
+        throw refusal.apply(
+            "has only %s, which may mark rows as added and deleted"
+                .formatted(String.join(", ", codes)));
+      }
+    }
+  }
+
+  /// @param refusal is given what was found
+  Column of(String name, Function<String, BadInput> refusal) {
+    Column column = columns.getOrDefault(name, new Column(refusal));
+    if (columns.size() < MOST_COLUMNS) {
+      columns.put(name, column);
+    }
+    return column;
+  }
+
+  void finish() {
+    columns.values().forEach(Column::judge);
+  }
+}
