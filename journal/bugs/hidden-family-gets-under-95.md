@@ -4,7 +4,8 @@
 
 **Cause.** The crowd is too large for the challenge, and no pick need be in the family. With no lead, no race started.
 
-**Fix.** A plan that is not proved, and whose picks lost 4% of the reach to ties, now gets a *trial*: a race that starts only if a round reads under 30M pairs, and gives up after 240M.
+**Fix.** A plan that is not proved, and whose picks lost 4% of the reach to ties, now gets a *trial*: a race that starts only if a round reads under 30M pairs, or 15M if the challenge peeled the whole crowd. It gives up after 16 times that.
+The table is of a first form, with 30M for every crowd and 240M in all.
 
 | catalog, 12 seeds | pairs | worst quality |
 |---|---|---|
@@ -14,15 +15,20 @@
 | 60 among 12,000 | 24M | 99.6% |
 | 60 among 10,000 | 40M | **92.8%**, with no trial |
 
-**What is left.** The last row. Half of the benchmark's plans on wide data have as much at stake, and for many a round reads 30M to 90M pairs. Racing those too was not tried: by their sizes it would about double the cost again,
-and on 2B pairs an unbounded trial would break the 30 s. No sample can tell those plans from this one.
+**What is left.** Crowds that no sprint holds, which is over 16M pairs. With 22M and 25M, 2 and 3 of 12 seeds stayed unproved, and the worst got 92.7%. The last row gets no trial. With rounds of up to 60M pairs and 480M in all, its trial doubled the plan's CPU time and still gave up on all 12 seeds with a target. Each band ties with the crowd, so a round settles few steps.
+Finishing would take several seconds of CPU for every plan on such a crowd, with a family or without. Raising `sketch_pairs` pays that.
 
-**Tried.** Sprinting at once when the whole field fits halves the pairs scanned on the first row. On the benchmark it took the same CPU time and 46% more bytes, so trials start with heats, as other races do.
+**The first form was too dear.** On one node with 80 planners and about two free cores, `reach bench --shape flat --pairs 100M --ingest 200k` had three refusals and a wait of 57 s, where 0.7.0's longest was 15 s.
+A narrow target's rows made a round look cheap, but its census listed 4M candidates and took 2 s. A trial now counts 40 pairs for each candidate of a census, and 600 for each racer.
+Plans of over 32 picks sprint after one heat, not four, which cut the trials' time on wide data by a quarter.
+
+**Two suspects** were tried with the first form, and neither showed. Of 178 plans on score bands of unequal size, with 150,000 to 420,000 households, the worst got 95.02% and was rightly proved.
+Of 130 plans with needles 7% to 30% better than 30,000 to 400,000 other segments, the worst got 97.7%.
 
 **Test.** `HardCatalogTest.familyThatNoSampleShowsIsFoundByATrial`. `familyInACrowdTooDearForATrialIsFound` is expected to fail.
 A trial would hide a fault in the challenge on any small catalog, so the tests of the challenge and of its cost now plan without trials.
 
-**Cost,** by itself, for 200 of the benchmark's questions on 220M pairs with bands, in one process.
+**Cost.** The first form, by itself, for 200 of the benchmark's questions on 220M pairs with bands, in one process:
 
 | shape | CPU, ms a plan | pairs scanned, millions | rounds | proved |
 |---|---|---|---|---|
@@ -30,4 +36,11 @@ A trial would hide a fault in the challenge on any small catalog, so the tests o
 | small | 69 to 88 | 4.6 to 6.8 | 2.4 to 2.7 | 51% to 59% |
 | flat | 122 to 133 | 4.3 to 5.0 | 3.4 to 3.5 | 71% to 74% |
 
-On less data more plans can afford a trial, so `WorkTest` scans up to four times the pairs.
+The final form, with the other fixes to the planner, against 0.7.0 on 108M pairs. The machine was busy, so times vary by about 15% between runs.
+
+| shape | CPU, ms a plan | pairs scanned, millions | rounds |
+|---|---|---|---|
+| wide | 83 to 102 | 1.7 to 5.3 | 2.4 to 3.0 |
+| small | 49 to 55 | 1.6 to 4.0 | 2.3 to 2.6 |
+| gentle | 70 to 60 | 1.8 to 2.2 | 2.6 to 2.7 |
+| flat | 84 to 86 | 3.0 to 3.3 | 3.1 to 3.2 |

@@ -14,7 +14,7 @@ import reach.sketch.SketchSpec;
 /// @param pageWeight half of the heaviest sketch that is fetched at once, unless it is one row
 /// @param leaders how many of a huge pool's largest segments have their sizes noted
 /// @param hugePool a pool with more segments than this is not sent to the shards
-/// @param trialPairs a plan that only ties put in doubt is raced if a round reads fewer pairs
+/// @param trialPairs what a round may cost in the race of a plan that only ties put in doubt
 public record Budgets(
     int leastCovered,
     double coveredPerPick,

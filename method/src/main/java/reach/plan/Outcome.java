@@ -12,6 +12,8 @@ public record Outcome(int[] picks, Counts counts, int households, int pairs, Sta
     SOUND,
     /// Its ties leave room for a family that no sample shows.
     TIED,
+    /// The same, in a crowd that was too large to search in full.
+    UNSEARCHED,
     /// A challenger showed that its ties matter, so it must be raced.
     BEATEN
   }
@@ -22,6 +24,10 @@ public record Outcome(int[] picks, Counts counts, int households, int pairs, Sta
 
   public Outcome with(Standing other) {
     return new Outcome(picks, counts, households, pairs, other);
+  }
+
+  public boolean wantsTrial() {
+    return standing == Standing.TIED || standing == Standing.UNSEARCHED;
   }
 
   public boolean beaten() {

@@ -58,6 +58,11 @@ class ChainedQuestionsTest {
     }
     numbered("w/interest/", 16).forEach(id -> data.add(id, some(homes, 450_000, random)));
     TINY.forEach(id -> data.add(id, some(homes, 2, random)));
+    for (int part = 0; part < 4; part++) {
+      data.add(
+          "q/income/" + part, Arrays.copyOfRange(homes, part * HOMES / 4, (part + 1) * HOMES / 4));
+    }
+    numbered("q/model/", 30).forEach(id -> data.add(id, some(homes, 427_000, random)));
     lab = new Lab(data.source(), dir);
   }
 
@@ -76,6 +81,16 @@ class ChainedQuestionsTest {
           .as("on top of %d", k)
           .isLessThanOrEqualTo((double) score.trueReach());
     }
+  }
+
+  /// The models tie with the four incomes, which together reach everyone.
+  @Test
+  void planThatIsProvedOnTopOfABoughtPlanHas95PercentOfGreedy() {
+    PlanRequest onTop = Ask.plan(10).from("q/").noneOf(bought(440)).proved().request();
+    Lab.Score score = lab.score(onTop, SPEC);
+
+    assertThat(score.answer().proved()).isTrue();
+    assertThat(score.quality()).isGreaterThanOrEqualTo(0.95);
   }
 
   @Test

@@ -40,8 +40,8 @@ public final class Race {
   /// core.
   private static final double SHORT_COST = 1_000;
 
-  /// A trial may cost this many times [Budgets#trialPairs], as many ordinary plans get one.
-  private static final double TRIAL_COST = 8;
+  /// A trial may cost as much as this many of the dearest rounds that it could start with.
+  private static final double TRIAL_ROUNDS = 16;
 
   /// Either may also have this many rounds, which each wait for the slowest group.
   private static final int SHORT_ROUNDS = 60;
@@ -62,6 +62,11 @@ public final class Race {
 
   /// Looking up a list in every group costs about as much as this many pairs.
   private static final double LIST_COST = 300;
+
+  /// A race costs at least this many for each racer, and a census for each candidate.
+  private static final double RACER_COST = 600;
+
+  private static final double CANDIDATE_COST = 40;
 
   /// A row costs this many besides its own.
   private static final double ROW_COST = 80;
@@ -102,6 +107,10 @@ public final class Race {
   private Contenders contenders;
   private long included;
   private long covered;
+
+  /// What it may spend while it is short.
+  private double allowance;
+
   private double spent;
   private int rounds;
   private boolean isTrial;
@@ -112,6 +121,7 @@ public final class Race {
     this.context = context;
     this.counter = counter;
     problem = context.problem;
+    allowance = SHORT_COST * context.budgets.cheapPairs();
     contenders = Contenders.bySize(problem.pool(), problem.byName());
   }
 
@@ -124,16 +134,23 @@ public final class Race {
     return cost >= DEAR_HEAT * context.budgets.cheapPairs();
   }
 
-  /// The plan or greedy's picks, whichever reaches more, as far as a trial can tell.
+  /// The plan or greedy's picks, whichever reaches more, as far as a trial can tell. A round may
+  /// read [Budgets#trialPairs], or half as many if the challenge searched the whole crowd.
   public Outcome trial(Outcome plan) {
     long least = lowGain(plan);
-    double firstRound =
-        cost(contenders.upTo(Entry.above(least - 1), MAX_RACERS))
-            + (restGain() >= least ? costOfCensus() : 0);
+    int[] field = contenders.upTo(Entry.above(least - 1), MAX_RACERS);
+    // Even in a narrow target, the gateway ranks every racer, and a census lists every candidate.
+    double census = costOfCensus() + CANDIDATE_COST * (double) problem.pool().count();
+    double listing = RACER_COST * field.length + (restGain() >= least ? census : 0);
+    double most = (double) context.budgets.trialPairs();
+    double round = plan.standing() == Outcome.Standing.UNSEARCHED ? most : most / 2;
     isTrial = true;
+    allowance = TRIAL_ROUNDS * round;
+    if (problem.slots() > 2 * STEPS_AHEAD) {
+      pace.hurry();
+    }
     boolean affordable =
-        firstRound < (double) context.budgets.trialPairs()
-            && staysShort(FEWEST_ROUNDS * costOfTarget());
+        listing < most && cost(field) < round && staysShort(FEWEST_ROUNDS * costOfTarget());
     return affordable && !isProved(plan) ? follow(plan, Proof.PROMISED) : plan;
   }
 
@@ -393,11 +410,7 @@ public final class Race {
   }
 
   private boolean staysShort(double cost) {
-    double allowed =
-        isTrial
-            ? TRIAL_COST * (double) context.budgets.trialPairs()
-            : SHORT_COST * context.budgets.cheapPairs();
-    return spent + cost <= allowed && rounds < SHORT_ROUNDS;
+    return spent + cost <= allowance && rounds < SHORT_ROUNDS;
   }
 
   /// About how many pairs a round goes through, by the racers' lists or by the open rows.
