@@ -142,7 +142,9 @@ final class LostDays {
         lists.read(segments, MinorRange.ofBuckets(first, first + LostPairs.MOST_BUCKETS), borrower);
         borrower.ask();
       }
-      TreeName name = TreeName.recentDays(snapshot);
+      // They go under the kept generations, whose trees may be made again from their logs. The
+      // changes up to that snapshot then apply twice, which is the same as once.
+      TreeName name = TreeName.recentDays(index.trimmed());
       return index.with(name, index.tree(name).with(borrower.runs));
     } finally {
       views.close();

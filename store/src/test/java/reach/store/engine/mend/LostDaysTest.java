@@ -6,11 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reach.change.Change;
+import reach.change.PairBatch;
+import reach.change.SliceFormat;
+import reach.sketch.Household;
+import reach.sketch.Households;
+import reach.sketch.Sharding;
+import reach.store.HouseholdNumbers;
 import reach.store.engine.DatedHistory;
 import reach.store.engine.LsmStore;
+import reach.store.engine.SimulatedDisk;
 import reach.store.engine.Stores;
 import reach.store.engine.state.Limits;
 import reach.store.run.Run;
@@ -38,6 +49,64 @@ class LostDaysTest {
 
     assertFollowsTheModel(first, LAST - 4);
     assertFollowsTheModel(second, LAST - 4);
+  }
+
+  @Test
+  void borrowedDaysOutlastAPurgeAtTheDonorsOldestSnapshot() throws IOException {
+    var batch = new PairBatch();
+    IntStream.range(0, 300).forEach(number -> batch.add(new Household(number, number), 0));
+    var erased = new Household(7, 7);
+    var renewal = new PairBatch();
+    renewal.add(erased, 0);
+    List<byte[]> slices =
+        List.of(
+            batch.slices(new Sharding(1, 1), Change.Pairs.LIVE, 20_000)[0],
+            SliceFormat.join(
+                List.of(
+                    renewal.slices(new Sharding(1, 1), Change.Pairs.LIVE, 20_001)[0],
+                    SliceFormat.write(new Change.Erase(Households.of(List.of(erased)))))),
+            Stores.randomPairs(1, 10, 50, 1, false));
+    var limits = new Limits(250, 100_000, 100, 300, 6);
+    ClosedCopy late = ClosedCopy.in(dir, limits);
+    ClosedCopy purged = ClosedCopy.in(dir, limits);
+    for (ClosedCopy copy : List.of(late, purged)) {
+      try (LsmStore store = copy.open(1)) {
+        store.apply(slices);
+        Stores.settle(store, copy.equals(late) ? 1 : 2);
+      }
+    }
+    assertThat(purged.index().trimmed()).isEqualTo(2);
+    Files.delete(largest(late, TreeName.Kind.DAYS));
+
+    assertThat(late.mend(purged)).isTrue();
+
+    try (LsmStore store = late.open(2)) {
+      Stores.settle(store, 2);
+      List<Integer> days = new ArrayList<>();
+      store.readDays(2, new int[] {0}, 0, HouseholdNumbers.BUCKETS, (_, _, day) -> days.add(day));
+      assertThat(days).hasSize(299).containsOnly(20_000);
+    }
+  }
+
+  @Test
+  void borrowedDaysAreNotDroppedWhenTheirOwnRunIsLost() throws IOException {
+    ClosedCopy damaged = copy(300, LAST - 9);
+    ClosedCopy donor = copy(700, LAST - 4);
+    Files.delete(largest(damaged, TreeName.Kind.DAYS));
+    List<Path> older = SimulatedDisk.filesIn(damaged.dir());
+    assertThat(damaged.mend(donor)).isTrue();
+    for (Path file : SimulatedDisk.filesIn(damaged.dir())) {
+      if (!older.contains(file)) {
+        Files.delete(file);
+      }
+    }
+
+    assertThat(
+            Mender.mend(
+                damaged.dir(), Stores.IDENTITY, new DonorFolders(List.of(donor.dir()), false)))
+        .isTrue();
+
+    assertFollowsTheModel(damaged, LAST - 4);
   }
 
   @Test
