@@ -19,7 +19,7 @@ No day is looked up. An add *raises* the day, and the look-up that it gets anywa
 That makes a late batch right in both cases: a new pair takes the old day, and a pair that a new rule dated today keeps today.
 
 A backup needs the days of its snapshot, and so will a revert. Undoing needs old values, and so a look-up. Instead each generation's days stay in their own run until the horizon passes, and a reader leaves the later ones out.
-`LsmStore.readDays` gives them for any snapshot that can be pinned. A household that has been erased since may have lost its days there.
+`LsmStore.readDays` gives them for any snapshot that can be pinned. A household that had been erased since [at first lost its days there](bugs/erasure-takes-days-from-pinned-snapshots.md).
 
 A new rule first seemed to need only a floor in the catalog. That is wrong when a rule is ended and set again, since old records survive, and nested rules would need a history of floors. A header for each segment replaced it.
 A test then showed that an ended rule freed no space, as one header never made a merge due. A run's summary now counts about how many records its headers void.

@@ -13,6 +13,7 @@ import reach.store.engine.state.Generation;
 import reach.store.engine.state.Index;
 import reach.store.engine.state.Views;
 import reach.store.engine.write.Committer;
+import reach.store.engine.write.ExpiredErasures;
 import reach.store.engine.write.Flusher;
 import reach.store.engine.write.GenerationCutter;
 import reach.store.engine.write.MergePlanner;
@@ -40,6 +41,7 @@ final class Trimmer {
   private final Flusher flusher;
   private final Committer committer;
   private final PurgeBudget budget;
+  private final ExpiredErasures erasures;
   private final Forgetter forgetter;
 
   /// Only its holder deletes a log, and so can read any.
@@ -47,13 +49,14 @@ final class Trimmer {
 
   private @Nullable FirstErasure known;
 
-  Trimmer(Applier applier, Flusher flusher, PurgeBudget budget, Forgetter forgetter) {
+  Trimmer(Applier applier, Flusher flusher, MergePlanner planner, Forgetter forgetter) {
     folder = flusher.folder();
     views = flusher.views();
     committer = flusher.committer();
     this.applier = applier;
     this.flusher = flusher;
-    this.budget = budget;
+    budget = planner.budget();
+    erasures = planner.erasures();
     this.forgetter = forgetter;
   }
 
@@ -75,6 +78,9 @@ final class Trimmer {
 
   private boolean trimInTurn(long horizon) throws IOException {
     Index index = views.index();
+    if (index.trees().keySet().stream().anyMatch(TreeName::holdsDays)) {
+      erasures.update(index);
+    }
     long expired = Math.max(views.oldestRead(horizon), index.totals().imported());
     if (index.trimmedTo(expired).history().size() < index.history().size()) {
       try (var none = new NewFiles(folder, views::isClosed)) {

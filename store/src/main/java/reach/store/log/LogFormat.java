@@ -149,6 +149,10 @@ public final class LogFormat {
     return new Outline(numbered, entries);
   }
 
+  static boolean isDated(byte[] entry) {
+    return entry[0] == DATED;
+  }
+
   private static void skipRecords(WireReader in) {
     long _ = in.readVarint();
     long _ = in.readLong();

@@ -49,6 +49,10 @@ public record TreeName(Kind kind, long number, int day) implements Comparable<Tr
     return kind == Kind.STAGED;
   }
 
+  public boolean isRecentDays() {
+    return kind == Kind.RECENT_DAYS;
+  }
+
   public boolean holdsDays() {
     return kind == Kind.DAYS || kind == Kind.RECENT_DAYS;
   }

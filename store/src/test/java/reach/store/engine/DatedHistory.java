@@ -7,11 +7,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,7 +42,6 @@ public final class DatedHistory {
   private final MemoryStore model = new MemoryStore();
   private final List<byte[]> slices = new ArrayList<>();
   private final List<Map<Pair, Integer>> states = new ArrayList<>(List.of(Map.of()));
-  private final Set<Household> erased = new HashSet<>();
   private int today = 20_000;
   private long load = 1;
 
@@ -86,11 +83,7 @@ public final class DatedHistory {
         add(Stream.concat(Stream.of(commit), segments(true).mapToObj(this::expire)).toList());
       }
       case 5 -> add(List.of(new Change.Delete(new int[] {segment})));
-      case 6 -> {
-        Household gone = household();
-        erased.add(gone);
-        add(List.of(new Change.Erase(Households.of(List.of(gone)))));
-      }
+      case 6 -> add(List.of(new Change.Erase(Households.of(List.of(household())))));
       case 7, 8 -> changeRule(segment);
       default -> add(Stream.of(true, false, true, true).flatMap(this::batch).toList());
     }
@@ -198,14 +191,12 @@ public final class DatedHistory {
     check(daysIn(store, snapshot, IntStream.range(0, rules.length).toArray()), snapshot);
   }
 
-  /// A household that is erased later may have lost its days, but not its pairs.
   void check(Map<Pair, Integer> found, long snapshot) {
     Map<Pair, Integer> expected = states.get((int) snapshot);
     assertThat(found.size()).as("the pairs at snapshot %d", snapshot).isEqualTo(expected.size());
     expected.forEach(
         (pair, day) -> {
-          if (!day.equals(found.get(pair))
-              && !(erased.contains(pair.household()) && found.containsKey(pair))) {
+          if (!day.equals(found.get(pair))) {
             assertThat(found.get(pair)).as("%s at snapshot %d", pair, snapshot).isEqualTo(day);
           }
         });

@@ -167,7 +167,7 @@ public final class Mender {
   public static byte[] outline(Path dir, String identity, long snapshot, boolean damagedToo)
       throws IOException {
     List<StoreFile> logs = logsOf(dir, identity, PartLogs.just(snapshot));
-    return LogFormat.write(snapshot, PartLogs.outline(logs, snapshot, damagedToo));
+    return LogFormat.write(snapshot, PartLogs.outline(logs, snapshot, damagedToo).withoutDays());
   }
 
   /// Without an index, the files' times give their order.

@@ -6,12 +6,14 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reach.base.Refusal;
 import reach.sketch.Households;
 import reach.store.Donors;
@@ -30,16 +32,20 @@ import reach.store.log.Outline;
 import reach.store.record.Longs;
 import reach.store.record.RadixSort;
 import reach.store.record.RecordSource;
+import reach.store.run.DayScan;
 import reach.store.run.Run;
 import reach.store.tree.TreeName;
 
 /// Writes the log of a generation with one frame again, as each
 /// [part][reach.store.engine.apply.Draft] of a snapshot has. No other copy need have that frame.
-/// Its changes come from the generation's runs, and its [Outline] from the damaged frame itself,
-/// from another copy's outline of the snapshot, or from [both][Splices]. Nothing is written unless
-/// the frame then has its length and its [digest][Generation#digest].
+/// Its changes and days come from the generation's runs, and the rest of its [Outline] from the
+/// damaged frame itself, from another copy's outline of the snapshot, or from [both][Splices].
+/// Nothing is written unless the frame then has its length and its [digest][Generation#digest].
 final class PartLogs {
   private static final int HOUSEHOLD_BYTES = Long.BYTES + Integer.BYTES;
+
+  /// A run may take this much for its pages and footer, however few records it has.
+  private static final int RUN_SLACK_BYTES = 1 << 14;
 
   private final Generation generation;
   private final Folder folder;
@@ -50,7 +56,11 @@ final class PartLogs {
   /// The frame's content as it is, if it can be read.
   private final Optional<byte[]> damaged;
 
-  private PartLogs(Flushed part, Folder folder, byte[] changed) {
+  /// The sound runs of its snapshot's days, the likeliest to be its own first.
+  private final List<Run> days;
+
+  private PartLogs(Flushed part, Folder folder, byte[] changed, List<Run> days) {
+    this.days = days;
     this.folder = folder;
     generation = part.generation();
     damaged = contentOf(generation);
@@ -68,20 +78,47 @@ final class PartLogs {
         || (!byList && part.rows().stream().anyMatch(isDamaged))) {
       return;
     }
-    var log = new PartLogs(part, folder, changedIn(part, byList));
-    if (log.writeFrom(Outline.EMPTY)
-        || log.writeFrom(log.damaged.map(PartLogs::outlineOf).orElse(Outline.EMPTY))) {
+    List<Run> days = daysOf(part, index).filter(isDamaged.negate()).toList();
+    new PartLogs(part, folder, changedIn(part, byList), days).rewrite(index, donors);
+  }
+
+  private void rewrite(Index index, Donors donors) throws IOException {
+    Outline own = damaged.map(PartLogs::outlineOf).orElse(Outline.EMPTY);
+    List<Outline> outlines = new ArrayList<>(List.of(Outline.EMPTY, own));
+    if (writeFrom(outlines, List.of())) {
       return;
     }
-    Outline known = outline(logsOf(index, just(part.last())), part.last(), false);
+    long snapshot = generation.last();
+    Outline known = outline(logsOf(index, just(snapshot)), snapshot, false);
     // A damaged household of another part would pass for one of this.
     for (boolean damagedToo : new boolean[] {false, true}) {
-      for (byte[] theirs : donors.outlines(part.last(), damagedToo)) {
-        if (log.writeFrom(without(LogFormat.outlineOf(theirs), known))) {
-          return;
-        }
+      for (byte[] theirs : donors.outlines(snapshot, damagedToo)) {
+        outlines.add(without(LogFormat.outlineOf(theirs), known).withoutDays());
       }
     }
+    outlines.set(1, own.withoutDays());
+    if (writeFrom(outlines, List.of()) || writeFrom(outlines, own.days().toList())) {
+      return;
+    }
+    for (Run run : days) {
+      run.map();
+      var entry = new LogEntry.Dated(new DayScan(run).take(Integer.MAX_VALUE));
+      if (writeFrom(outlines, List.of(new LogFormat().write(entry)))) {
+        return;
+      }
+    }
+  }
+
+  /// Parts that changed no day have no run. One that 0.7.0 merged from several is of no use, and
+  /// may not fit the heap.
+  private static Stream<Run> daysOf(Flushed part, Index index) {
+    List<Run> runs = index.tree(TreeName.recentDays(part.last())).runs().toList().reversed();
+    int later = logsOf(index, just(part.last())).reversed().indexOf(part.generation().log().file());
+    return IntStream.range(0, runs.size())
+        .boxed()
+        .sorted(Comparator.comparingInt(place -> Math.abs(place - later)))
+        .map(runs::get)
+        .filter(run -> run.summary().bytes() <= 2 * part.generation().logBytes() + RUN_SLACK_BYTES);
   }
 
   static Donors.Stretch just(long snapshot) {
@@ -159,17 +196,21 @@ final class PartLogs {
         all.entries().stream().filter(each -> !entries.contains(ByteBuffer.wrap(each))).toList());
   }
 
-  private boolean writeFrom(Outline outline) throws IOException {
-    for (List<byte[]> changed : beginnings) {
-      if (writeFrom(outline, changed)) {
-        return true;
+  /// @param dated the frame's last entry, or nothing
+  private boolean writeFrom(List<Outline> outlines, List<byte[]> dated) throws IOException {
+    for (Outline outline : outlines) {
+      for (List<byte[]> changed : beginnings) {
+        if (writeFrom(outline, changed, dated)) {
+          return true;
+        }
       }
     }
     return false;
   }
 
   /// Tries the start of an outline and its end, since it may span other parts that are lost.
-  private boolean writeFrom(Outline outline, List<byte[]> changed) throws IOException {
+  private boolean writeFrom(Outline outline, List<byte[]> changed, List<byte[]> dated)
+      throws IOException {
     Households all = outline.numbered();
     List<byte[]> others = outline.entries();
     for (int taken = 0; taken <= others.size(); taken++) {
@@ -177,6 +218,7 @@ final class PartLogs {
         int from = start ? 0 : others.size() - taken;
         List<byte[]> entries = new ArrayList<>(changed);
         entries.addAll(others.subList(from, from + taken));
+        entries.addAll(dated);
         long room =
             generation.logBytes() - Frames.OVERHEAD - contentOf(Households.NONE, entries).length;
         // The households' kind and counts take less than one of them.

@@ -24,20 +24,25 @@ public final class ErasedHouseholds {
   /// @param snapshot one that the view can read
   public static IntStream at(long snapshot, View view, HouseholdTable table) throws IOException {
     Totals totals = view.memory().totals();
-    var erased = new ErasedHouseholds();
+    int later = 0;
     var generations =
         Stream.concat(
             view.index().history().stream().map(Flushed::generation),
             view.memory().memtables().stream().map(Memtable::generation));
     for (Generation generation : generations.toList()) {
       if (snapshot < Math.min(generation.last(), totals.lastErasure())) {
-        generation
-            .log()
-            .read(snapshot, (at, frame) -> at <= generation.last() && erased.count(frame));
+        later += in(generation, snapshot);
       }
     }
-    return IntStream.of(table.firstErased(totals.erased() - erased.later))
+    return IntStream.of(table.firstErased(totals.erased() - later))
         .filter(number -> table.keeps(HouseholdNumbers.bucket(number)));
+  }
+
+  /// How many a generation erased after a snapshot.
+  public static int in(Generation generation, long after) throws IOException {
+    var erased = new ErasedHouseholds();
+    generation.log().read(after, (at, frame) -> at <= generation.last() && erased.count(frame));
+    return erased.later;
   }
 
   private boolean count(byte[] frame) {

@@ -81,10 +81,7 @@ public record Limits(
 
   public MergePolicy policyFor(TreeName name, Tree tree) {
     long most = partitionRecords;
-    if (name.kind() == TreeName.Kind.RECENT_DAYS) {
-      // It is never split, since its runs are added whole.
-      most = Long.MAX_VALUE / 4;
-    } else if (name.holdsDays()) {
+    if (name.holdsDays()) {
       // One segment's days cannot be split, so a partition must have room for a few of the longest.
       long mask = new Partition(0, tree.runs().toList()).mask();
       most = Math.max(most, 4L << Long.bitCount(mask & ~Records.MAJOR));

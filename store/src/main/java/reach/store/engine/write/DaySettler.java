@@ -20,18 +20,23 @@ import reach.store.tree.TreeName;
 /// apart][reach.store.engine.state.DayLayers] any more.
 public record DaySettler(Folder folder, Views views, Committer committer, Claims claims) {
   /// Each run that is merged has buffers of its own.
-  private static final int MOST_RUNS = 64;
+  static final int MOST_RUNS = 64;
 
   /// Moves about a memtable's worth if any are due, and says whether it did.
   public boolean settleSome() throws IOException {
     return !due(views.index()).isEmpty() && committer.exclusively(view -> settle(view.index()));
   }
 
+  /// The last snapshot that is trimmed in all its parts.
+  static long dueThrough(Index index) {
+    return Math.min(index.trimmed(), index.beforeLogs());
+  }
+
   private static List<TreeName> due(Index index) {
     return List.copyOf(
         index
             .trees()
-            .subMap(TreeName.recentDays(0), TreeName.recentDays(index.trimmed() + 1))
+            .subMap(TreeName.recentDays(0), TreeName.recentDays(dueThrough(index) + 1))
             .keySet());
   }
 
@@ -40,7 +45,8 @@ public record DaySettler(Folder folder, Views views, Committer committer, Claims
     List<Run> runs = new ArrayList<>();
     var inputs = new Partition(0, runs);
     for (TreeName name : due(index)) {
-      if (runs.size() >= MOST_RUNS || inputs.records() >= folder.limits().memtableRecords()) {
+      if (runs.size() + index.tree(name).runs().count() > MOST_RUNS
+          || inputs.records() >= folder.limits().memtableRecords()) {
         break;
       }
       index.tree(name).runs().forEach(runs::add);

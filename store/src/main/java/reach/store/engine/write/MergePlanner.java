@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import reach.store.engine.state.Folder;
 import reach.store.engine.state.Index;
-import reach.store.engine.state.Limits;
 import reach.store.file.Reservation;
 import reach.store.record.Longs;
 import reach.store.record.RecordSource;
@@ -21,7 +20,8 @@ import reach.store.tree.Tree;
 import reach.store.tree.TreeName;
 
 /// Chooses a store's next merge: what the [MergePolicy] wants of any tree, or else a purge.
-public record MergePlanner(Folder folder, Claims claims, PurgeBudget budget) {
+public record MergePlanner(
+    Folder folder, Claims claims, PurgeBudget budget, ExpiredErasures erasures) {
   /// A merge's output is about the size of its inputs at most. This much is reserved for each byte.
   static final double ROOM_FACTOR = 1.25;
 
@@ -32,7 +32,11 @@ public record MergePlanner(Folder folder, Claims claims, PurgeBudget budget) {
     long roomBytes = (long) (Reservation.available(folder.disk(), folder.path()) / ROOM_FACTOR);
     Claims.Claim smallest = null;
     for (Map.Entry<TreeName, Tree> tree : index.trees().entrySet()) {
-      Claims.Claim claim = due(tree.getKey(), tree.getValue(), roomBytes).orElse(null);
+      TreeName name = tree.getKey();
+      Claims.Claim claim =
+          (name.isRecentDays() ? dueToSettle(name, index) : due(name, tree.getValue(), roomBytes))
+              .filter(due -> due.inputs().bytes() <= roomBytes)
+              .orElse(null);
       if (claim != null
           && (smallest == null || claim.inputs().bytes() < smallest.inputs().bytes())) {
         smallest = claim;
@@ -41,11 +45,16 @@ public record MergePlanner(Folder folder, Claims claims, PurgeBudget budget) {
     return smallest == null ? purge(index, roomBytes) : Optional.of(smallest);
   }
 
+  /// Each part of a snapshot keeps its own run of days while it has a log, which that run can mend.
+  private Optional<Claims.Claim> dueToSettle(TreeName name, Index index) {
+    Partition parts = index.tree(name).partitions().getFirst();
+    int excess = parts.runs().size() - DaySettler.MOST_RUNS;
+    return excess > 0 && name.number() <= DaySettler.dueThrough(index) && claims.isIdle(parts)
+        ? Optional.of(new Claims.Claim(name, parts.from(excess), false, new long[0]))
+        : Optional.empty();
+  }
+
   private Optional<Claims.Claim> due(TreeName name, Tree tree, long roomBytes) {
-    if (name.kind() == TreeName.Kind.RECENT_DAYS && tree.runs().count() <= Limits.MAX_RUNS) {
-      // They are merged anyway when they are settled.
-      return Optional.empty();
-    }
     long stored = tree.runs().mapToLong(Run::records).sum();
     long bytes = tree.partitions().stream().mapToLong(Partition::bytes).sum();
     long room = (long) ((double) roomBytes * (double) stored / (double) Math.max(1, bytes));
@@ -59,8 +68,7 @@ public record MergePlanner(Folder folder, Claims claims, PurgeBudget budget) {
               Partition inputs = tree.partitions().get(choice.partition()).from(choice.first());
               long[] cuts = cutsOf(name, inputs, choice.pieces());
               return new Claims.Claim(name, inputs, choice.first() == 0, cuts);
-            })
-        .filter(claim -> claim.inputs().bytes() <= roomBytes);
+            });
   }
 
   /// How many records would be left once all were merged.
@@ -117,6 +125,8 @@ public record MergePlanner(Folder folder, Claims claims, PurgeBudget budget) {
     for (Map.Entry<TreeName, Tree> tree : index.trees().entrySet()) {
       for (Partition partition : tree.getValue().partitions()) {
         if (partition.cleanThrough() < before
+            && (!tree.getKey().holdsDays()
+                || partition.cleanThrough() < erasures.known().snapshot())
             && partition.bytes() <= roomBytes
             && claims.isIdle(partition)) {
           before = partition.cleanThrough();

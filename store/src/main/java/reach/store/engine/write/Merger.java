@@ -11,6 +11,7 @@ import reach.store.days.DayRecords;
 import reach.store.days.DaySource;
 import reach.store.engine.state.Folder;
 import reach.store.engine.state.Index;
+import reach.store.engine.state.Totals;
 import reach.store.engine.state.Views;
 import reach.store.file.Reservation;
 import reach.store.record.Merge;
@@ -88,9 +89,15 @@ public record Merger(
     }
     // Only durable erasures count. After a crash, a commit that came before a later one is
     // repeated.
-    var erased = new IntOpenHashSet(tables.households().firstErased(job.index.totals().erased()));
+    Totals totals = job.index.totals();
+    ExpiredErasures.Through expired = planner.erasures().known();
+    boolean all = !tree.holdsDays() || expired.households() >= totals.erased();
+    var erased =
+        new IntOpenHashSet(
+            tables.households().firstErased(all ? totals.erased() : expired.households()));
+    long clean = all ? totals.snapshot() : Math.max(expired.snapshot(), inputs.cleanThrough());
     RecordSource kept = tree.holdsDays() ? daysWithout(erased, job) : stagedWithout(erased, inputs);
-    return new NewFiles.Content(tree, kept, records, mask, job.index.totals().snapshot());
+    return new NewFiles.Content(tree, kept, records, mask, clean);
   }
 
   private static RecordSource stagedWithout(IntSet erased, Partition inputs) {

@@ -19,6 +19,7 @@ import reach.change.SliceFormat;
 import reach.store.PairModel;
 import reach.store.Scenario;
 import reach.store.Store;
+import reach.store.engine.DatedHistory;
 import reach.store.engine.SimulatedDisk;
 import reach.store.engine.Stores;
 import reach.store.engine.state.Generation;
@@ -41,6 +42,27 @@ class PartLogsTest {
       Files.delete(log);
     }
     assertThat(damaged.mend(donor)).isTrue();
+    assertSame(damaged, sound);
+  }
+
+  @Test
+  void everyPartWithDaysCanBeLostWhole() throws IOException {
+    var history = DatedHistory.withReverts(3, 100, 4, 150, 8);
+    ClosedCopy sound = empty(30);
+    ClosedCopy donor = empty(47);
+    for (ClosedCopy copy : List.of(sound, donor)) {
+      try (Store store = copy.open(1)) {
+        history.feed(store, history.snapshots());
+        Stores.settle(store, 0);
+      }
+    }
+    ClosedCopy damaged = sound.twin();
+    for (Path log : partsOf(damaged)) {
+      Files.delete(log);
+    }
+
+    assertThat(damaged.mend(donor)).isTrue();
+
     assertSame(damaged, sound);
   }
 
