@@ -52,6 +52,7 @@ final class Replica {
   private final int group;
   private final String shards;
   private final GuardedStore store;
+  private final boolean hadDays;
   private final MinimumRetention retention;
   private final ScrubSchedule scrubs;
   private final Loop follower;
@@ -75,6 +76,7 @@ final class Replica {
     store = new GuardedStore(opened, shards);
     retention = new MinimumRetention(scheduler.clock()::nanos);
     scrubs = new ScrubSchedule(scheduler, store, node.diskHealth());
+    hadDays = opened.hasDays();
     applied = opened.applied();
     flushed = opened.flushed();
     diskBytes = opened.diskBytes();
@@ -100,6 +102,17 @@ final class Replica {
 
   GuardedStore store() {
     return store;
+  }
+
+  /// Its store, once that has a snapshot.
+  GuardedStore at(long snapshot, Deadline deadline) {
+    scheduler.get(whenApplied(snapshot, deadline), deadline, "snapshot " + snapshot);
+    return store;
+  }
+
+  /// Whether it was opened with any.
+  boolean hadDays() {
+    return hadDays;
   }
 
   ScrubSchedule scrubs() {

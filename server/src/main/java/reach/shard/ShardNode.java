@@ -1,5 +1,7 @@
 package reach.shard;
 
+import reach.runtime.Versioned;
+import reach.question.GroupTotals;
 import static reach.base.Checks.require;
 
 import io.micrometer.core.instrument.Gauge;
@@ -52,6 +54,7 @@ public final class ShardNode implements AutoCloseable {
   private final ReplicaManager manager;
   private final ReplicaSource source;
   private final AbandonedLoads abandonedLoads;
+  private final CopyChecker copies;
   private final QueryLanes lanes;
   private final QueryLoad queries;
   private final StepServer stream;
@@ -83,6 +86,7 @@ public final class ShardNode implements AutoCloseable {
         new ShardContext(
             host, manifest, log, diskHealth, lanes, queries, compactionDue, replicas::exhaustHeap);
     manager = new ReplicaManager(context, boot, replicas, opener);
+    copies = new CopyChecker(context, replicas);
     abandonedLoads = new AbandonedLoads(context, replicas);
   }
 
@@ -94,6 +98,9 @@ public final class ShardNode implements AutoCloseable {
     node.run(
         new Loop(host.scheduler(), "scrub"), new Scrubber(host.scheduler(), node::scrubs)::turn);
     node.run(new Loop(host.scheduler(), "leases"), node::freeRoom);
+    node.run(new Loop(host.scheduler(), "compare-copies"), node.copies::step);
+    node.copies.serve();
+    host.transport().serve(GroupTotals.METHOD, node::totals);
     node.source.serve();
     node.manager.serve();
     host.transport().serve(GroupCall.METHOD, node::dispatch, QueryLanes.skippingLate(node::query));
@@ -181,6 +188,17 @@ public final class ShardNode implements AutoCloseable {
     return replica.store().use(store -> store.answer(call.request(), deadline));
   }
 
+  private byte[] totals(byte[] message, Deadline deadline) throws IOException {
+    var asked = Versioned.read(message, GroupTotals.Request.class);
+    GuardedStore guarded = replicas.require(asked.group()).at(asked.snapshot(), deadline);
+    return guarded.use(
+        store -> {
+          try (SnapshotReader reader = store.read(asked.snapshot())) {
+            return Versioned.write(new GroupTotals(reader.pairs(), reader.population()));
+          }
+        });
+  }
+
   /// For one long job to call between its steps, so that queries come first.
   public Runnable givingWay() {
     return queries.givingWay();
@@ -192,10 +210,9 @@ public final class ShardNode implements AutoCloseable {
 
   /// Flushes a replica past a snapshot, and links its files until the checkpoint is closed.
   public Pinned pin(int group, long snapshot, Deadline deadline) throws IOException {
-    Replica replica = replicas.require(group);
-    host.scheduler().get(replica.whenApplied(snapshot, deadline), deadline, "snapshot " + snapshot);
-    return replica
-        .store()
+    return replicas
+        .require(group)
+        .at(snapshot, deadline)
         .use(
             store -> {
               store.flush();

@@ -1,5 +1,6 @@
 package reach.stream;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -55,6 +56,7 @@ public final class Follower implements AutoCloseable {
   private volatile long reached = -1;
   private Deadline nextRead;
   private volatile boolean closed;
+  private final AtomicBoolean leapWanted = new AtomicBoolean();
 
   /// Null until the first leap, and whenever another is needed.
   private @Nullable Merger merger;
@@ -81,6 +83,12 @@ public final class Follower implements AutoCloseable {
     }
   }
 
+  /// Makes the state leap, however near it is. It does not wait.
+  public void leapSoon() {
+    leapWanted.set(true);
+    loop.wake();
+  }
+
   /// How long the state has been behind. Call it regularly, since it also notes the time.
   ///
   /// @param newest the newest snapshot that this node has heard of
@@ -93,6 +101,9 @@ public final class Follower implements AutoCloseable {
       dropSteps();
       loop.stop();
       return Duration.ZERO;
+    }
+    if (leapWanted.getAndSet(false)) {
+      dropSteps();
     }
     try {
       fetch();

@@ -1,5 +1,7 @@
 package reach.solver;
 
+import reach.runtime.Versioned;
+import reach.question.GroupTotals;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +49,9 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
   /// The snapshots at which any group was asked only whether it is there.
   final Set<Long> rollCalls = ConcurrentHashMap.newKeySet();
 
+  /// The pairs that one replica claims beyond its peers.
+  volatile long surplusOfOneReplica;
+
   private final Signal applied = new Signal();
   private final List<StepServer> servers = new ArrayList<>();
   private volatile long snapshot;
@@ -66,6 +71,7 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
     for (Member node : shardNodes) {
       Routes routes = routesOf(node);
       routes.transport.serve(GroupCall.METHOD, (message, _) -> answer(GroupCall.read(message)));
+      routes.transport.serve(GroupTotals.METHOD, (message, _) -> totals(node, message));
       Hub.serve(routes);
       servers.add(
           StepServer.start(
@@ -123,6 +129,12 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
     }
     stepsMade.incrementAndGet();
     return List.of(new Step(after + 1, sums(group, 1)));
+  }
+
+  private byte[] totals(Member node, byte[] message) {
+    long pairs = Versioned.read(message, GroupTotals.Request.class).snapshot() * (GAIN + 1);
+    long surplus = node.equals(shardNodes.getFirst()) ? surplusOfOneReplica : 0;
+    return Versioned.write(new GroupTotals(pairs + surplus, 0));
   }
 
   private byte[] answer(GroupCall call) {

@@ -35,6 +35,11 @@ public interface SnapshotReader extends AutoCloseable {
   /// The households that have a live pair.
   long population();
 
+  /// The live pairs.
+  default long pairs() {
+    return sums(0).total();
+  }
+
   /// How many households a segment holds. One that was never seen holds none.
   int size(int segment);
 

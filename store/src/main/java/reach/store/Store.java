@@ -140,6 +140,22 @@ public interface Store extends AutoCloseable {
   ///   not before
   List<Step> steps(long after, int maxBytes);
 
+  /// Whether it has any record of a day, even of a pair that has gone.
+  default boolean hasDays() {
+    return false;
+  }
+
+  /// Sums up the segments from `first` through `last`, at a snapshot that [#read] accepts.
+  default DayDigest digest(long snapshot, int first, int last) throws IOException {
+    throw new UnsupportedOperationException("this kind of store keeps no days");
+  }
+
+  /// Ends a range for [#digest] that has about so many pairs. The last range ends at the highest
+  /// number.
+  default int lastSegmentWithin(int first, long pairs) {
+    return Integer.MAX_VALUE;
+  }
+
   /// The households that were erased at or before a snapshot that can be read.
   Households erased(long snapshot) throws IOException;
 

@@ -1,5 +1,6 @@
 package reach.store.table;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 
 /// Each segment's newest size in this group, in two bytes. The few that do not fit are apart.
@@ -77,6 +78,13 @@ public final class SizeTable {
       }
     }
     return -1;
+  }
+
+  /// The segments of the [used][#nextUsedPage] pages from one segment on, ascending.
+  public IntStream segmentsFrom(int first) {
+    return IntStream.iterate(
+            nextUsedPage(first >>> PAGE_BITS), page -> page >= 0, page -> nextUsedPage(page + 1))
+        .flatMap(page -> IntStream.rangeClosed(Math.max(first, page * PAGE), page * PAGE + (PAGE - 1)));
   }
 
   /// Takes a range of indexes.

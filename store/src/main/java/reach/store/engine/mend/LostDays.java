@@ -163,10 +163,7 @@ final class LostDays {
   }
 
   private int[] lostSegmentsIn(SizeTable sizes) {
-    int perPage = 1 << SizeTable.PAGE_BITS;
-    return IntStream.iterate(
-            sizes.nextUsedPage(0), page -> page >= 0, page -> sizes.nextUsedPage(page + 1))
-        .flatMap(page -> IntStream.range(0, perPage).map(i -> page * perPage + i))
+    return sizes.segmentsFrom(0)
         .filter(
             segment ->
                 holes.meets(

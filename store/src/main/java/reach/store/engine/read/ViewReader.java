@@ -76,6 +76,11 @@ public final class ViewReader implements SnapshotReader {
   }
 
   @Override
+  public long pairs() {
+    return view.memory().totals().pairs() - sumsOf(layers.later()).total();
+  }
+
+  @Override
   public int size(int segment) {
     return layers.counts(TreeName.LISTS).of(segment);
   }

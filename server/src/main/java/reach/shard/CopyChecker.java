@@ -1,0 +1,103 @@
+package reach.shard;
+
+import reach.base.Deadline;
+import reach.runtime.Versioned;
+import reach.runtime.Workers;
+import reach.runtime.Host;
+import reach.cluster.Member;
+import java.util.stream.Stream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.base.Refusal;
+import reach.runtime.Timing;
+import reach.store.DayDigest;
+import reach.store.Store;
+
+/// Finds the replicas that release 0.7.0 left unlike their peers. Each that has days is compared with
+/// every other holder, once after it is opened, and is rebuilt if that one is the sounder.
+///
+/// Its files stay until the new copy is installed. So if the sounder one is lost meanwhile, this one
+/// is [opened again][Salvage].
+final class CopyChecker {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyChecker.class);
+  private static final String METHOD = "shard.digest";
+  private static final long STEP_PAIRS = 4_000_000;
+  private static final int REST_TO_WORK = 10;
+
+  /// A step that took longer than a tenth of this was waiting.
+  private static final Duration LONGEST_REST = Duration.ofSeconds(3);
+
+  private record Pairing(Replica replica, Member peer) {}
+
+  private final ShardContext node;
+  private final Host host;
+  private final Replicas replicas;
+  private final Map<Pairing, Comparison> comparisons = new HashMap<>();
+  private int turns;
+
+  CopyChecker(ShardContext node, Replicas replicas) {
+    this.node = node;
+    this.replicas = replicas;
+    host = node.host();
+  }
+
+  void serve() {
+    var worker = new Workers(host.scheduler(), "shard-digest", 1, 16);
+    host.transport()
+        .serve(
+            METHOD,
+            (request, deadline) -> {
+              var range = Versioned.read(request, Comparison.Range.class);
+              GuardedStore store = replicas.require(range.group()).at(range.snapshot(), deadline);
+              return worker.call(() -> Versioned.write(store.use(range::digestIn)), deadline);
+            });
+  }
+
+  /// Takes one comparison a step further, and returns how long to rest.
+  Duration step() throws IOException {
+    List<Pairing> all = replicas.working().stream().flatMap(this::pairingsOf).toList();
+    comparisons.keySet().retainAll(all);
+    List<Pairing> open = all.stream().filter(each -> !comparisonOf(each).isDone()).toList();
+    if (open.isEmpty()) {
+      return Timing.CHECK_PERIOD;
+    }
+    Pairing next = open.get(Math.floorMod(turns++, open.size()));
+    Comparison comparison = comparisonOf(next);
+    long startNanos = host.scheduler().clock().nanos();
+    try {
+      next.replica.store().run(comparison::step);
+    } catch (Refusal refusal) {
+      // It may be down or behind, or still run 0.7.0.
+      LOG.debug("No comparison with {} yet: {}", next.peer.name(), refusal.detail());
+      return Timing.CHECK_PERIOD.dividedBy(open.size());
+    }
+    if (comparison.otherIsSounder()) {
+      next.replica.store().markUnusable("its pairs or days differ from those on " + next.peer.name());
+    }
+    long tookNanos = host.scheduler().clock().nanos() - startNanos;
+    return Duration.ofNanos(Math.min(REST_TO_WORK * tookNanos, LONGEST_REST.toNanos()));
+  }
+
+  private Stream<Pairing> pairingsOf(Replica replica) {
+    return node.manifest().replicas(replica.claim().group()).stream()
+        .filter(peer -> replica.hadDays() && !peer.name().equals(host.name()))
+        .map(peer -> new Pairing(replica, peer));
+  }
+
+  private Comparison comparisonOf(Pairing pairing) {
+    return comparisons.computeIfAbsent(
+        pairing,
+        _ -> new Comparison(pairing.replica.claim().group(), STEP_PAIRS, range -> ask(pairing.peer, range)));
+  }
+
+  private DayDigest ask(Member peer, Comparison.Range range) {
+    Deadline deadline = host.scheduler().after(Timing.LONG_TIMEOUT);
+    var reply = host.transport().call(peer.rpc(), METHOD, Versioned.write(range), deadline);
+    return Versioned.read(host.scheduler().get(reply, deadline, peer.name()), DayDigest.class);
+  }
+}

@@ -1,0 +1,85 @@
+package reach.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.commons.io.function.Uncheck;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
+import reach.change.Change;
+import reach.change.Days;
+import reach.change.PairBatch;
+import reach.change.SliceFormat;
+import reach.sketch.Household;
+import reach.sketch.Sharding;
+import reach.store.SnapshotReader;
+import reach.store.Store;
+import reach.store.engine.LsmStore;
+
+class ComparisonTest {
+  private static final int DAY = 20_000;
+  private static final int[] SEGMENTS = {0, 1, 40_000, 900_000};
+  private static final RoaringBitmap REVERTED = RoaringBitmap.bitmapOf(40_000);
+
+  @TempDir Path dir;
+
+  @Test
+  void theCopyThatLostDaysGivesWayAtEveryStageOfTheHarm() throws IOException {
+    try (Store sound = filled("sound");
+        Store harmed = filled("harmed")) {
+      do {
+        sound.flush();
+      } while (sound.compact(sound.applied()));
+      assertThat(givesWay(sound, harmed)).isFalse();
+      assertThat(givesWay(harmed, sound)).isFalse();
+
+      apply(sound);
+      apply(harmed, new Change.Redate(Days.NONE, REVERTED));
+      // Its pairs have no day, then a later one, and then they are the only ones left.
+      for (int today : new int[] {DAY + 5, DAY + 30, DAY + 35}) {
+        assertThat(givesWay(harmed, sound)).isTrue();
+        assertThat(givesWay(sound, harmed)).isFalse();
+        apply(sound, new Change.Expire(today, 30, REVERTED));
+        apply(harmed, new Change.Expire(today, 30, REVERTED));
+      }
+      assertThat(givesWay(harmed, sound)).isFalse();
+    }
+  }
+
+  @Test
+  void aReaderCountsThePairsOfItsOwnSnapshot() throws IOException {
+    try (Store store = filled("store")) {
+      apply(store, new Change.Delete(REVERTED));
+      try (SnapshotReader before = store.read(1);
+          SnapshotReader after = store.read(2)) {
+        assertThat(List.of(before.pairs(), after.pairs())).containsExactly(400L, 300L);
+      }
+    }
+  }
+
+  private static boolean givesWay(Store own, Store other) throws IOException {
+    var comparison = new Comparison(0, 50_000, range -> Uncheck.get(() -> range.digestIn(other)));
+    int steps = 0;
+    for (; !comparison.isDone(); steps++) {
+      comparison.step(own);
+    }
+    assertThat(steps).isGreaterThan(3);
+    return comparison.otherIsSounder();
+  }
+
+  private Store filled(String name) throws IOException {
+    var batch = new PairBatch();
+    IntStream.range(0, 400).forEach(i -> batch.add(Household.of("h" + i), SEGMENTS[i % 4]));
+    Store store = LsmStore.open(dir.resolve(name), "test/0");
+    store.apply(List.of(batch.slices(new Sharding(1, 1), Change.Pairs.LIVE, DAY)[0]));
+    return store;
+  }
+
+  private static void apply(Store store, Change... changes) {
+    store.apply(List.of(SliceFormat.write(changes)));
+  }
+}

@@ -1,0 +1,44 @@
+package reach.solver;
+
+import reach.cluster.Role;
+import reach.cluster.Member;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class SizeAuditTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  @Test
+  void wrongSizesAreCountedAfreshOnceTheReplicasAgree() {
+    try (var cluster = new GrowingCluster(1, 0)) {
+      cluster.growTo(3);
+      assertThat(cluster.newestAt(0, PATIENCE)).isEqualTo(cluster.trueSizes());
+      StandingSizes sizes = cluster.sizes.getFirst();
+      var auditor = new Member("auditor", List.of(Role.GATEWAY), "d", "auditor", 0);
+      var audit = new SizeAudit(cluster.routesOf(auditor), sizes);
+      int counts = cluster.counts.get();
+      audit.run();
+      sizes.read(
+          (table, _) -> {
+            table.add(5, -200);
+            return table;
+          });
+      cluster.surplusOfOneReplica = 7;
+      audit.run();
+      assertThat(cluster.counts).hasValue(counts);
+
+      cluster.surplusOfOneReplica = 0;
+      audit.run();
+
+      // A turn of the follower that was under way may still take one step with the old table.
+      cluster.growTo(4);
+      cluster.newestAt(0, PATIENCE);
+      cluster.growTo(5);
+      assertThat(cluster.newestAt(0, PATIENCE)).isEqualTo(cluster.trueSizes());
+      assertThat(sizes.mended().times()).isOne();
+    }
+  }
+}
