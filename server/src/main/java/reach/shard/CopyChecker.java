@@ -1,28 +1,27 @@
 package reach.shard;
 
-import reach.base.Deadline;
-import reach.runtime.Versioned;
-import reach.runtime.Workers;
-import reach.runtime.Host;
-import reach.cluster.Member;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.base.Deadline;
 import reach.base.Refusal;
+import reach.cluster.Member;
+import reach.runtime.Host;
 import reach.runtime.Timing;
+import reach.runtime.Versioned;
+import reach.runtime.Workers;
 import reach.store.DayDigest;
-import reach.store.Store;
 
-/// Finds the replicas that release 0.7.0 left unlike their peers. Each that has days is compared with
-/// every other holder, once after it is opened, and is rebuilt if that one is the sounder.
+/// Finds the replicas that release 0.7.0 left unlike their peers. Each that has days is compared
+/// with every other holder, once after it is opened, and is rebuilt if that one is the sounder.
 ///
-/// Its files stay until the new copy is installed. So if the sounder one is lost meanwhile, this one
-/// is [opened again][Salvage].
+/// Its files stay until the new copy is installed. So if the sounder one is lost meanwhile, this
+/// one is [opened again][Salvage].
 final class CopyChecker {
   private static final Logger LOG = LoggerFactory.getLogger(CopyChecker.class);
   private static final String METHOD = "shard.digest";
@@ -77,7 +76,9 @@ final class CopyChecker {
       return Timing.CHECK_PERIOD.dividedBy(open.size());
     }
     if (comparison.otherIsSounder()) {
-      next.replica.store().markUnusable("its pairs or days differ from those on " + next.peer.name());
+      next.replica
+          .store()
+          .markUnusable("its pairs or days differ from those on " + next.peer.name());
     }
     long tookNanos = host.scheduler().clock().nanos() - startNanos;
     return Duration.ofNanos(Math.min(REST_TO_WORK * tookNanos, LONGEST_REST.toNanos()));
@@ -92,7 +93,9 @@ final class CopyChecker {
   private Comparison comparisonOf(Pairing pairing) {
     return comparisons.computeIfAbsent(
         pairing,
-        _ -> new Comparison(pairing.replica.claim().group(), STEP_PAIRS, range -> ask(pairing.peer, range)));
+        _ ->
+            new Comparison(
+                pairing.replica.claim().group(), STEP_PAIRS, range -> ask(pairing.peer, range)));
   }
 
   private DayDigest ask(Member peer, Comparison.Range range) {

@@ -1,7 +1,5 @@
 package reach.shard;
 
-import reach.runtime.Versioned;
-import reach.question.GroupTotals;
 import static reach.base.Checks.require;
 
 import io.micrometer.core.instrument.Gauge;
@@ -26,12 +24,14 @@ import reach.log.LogReader;
 import reach.manifest.client.BootNumber;
 import reach.manifest.client.ManifestClient;
 import reach.question.GroupCall;
+import reach.question.GroupTotals;
 import reach.question.Tally;
 import reach.runtime.DiskProbe;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.SystemDisk;
 import reach.runtime.Timing;
+import reach.runtime.Versioned;
 import reach.sketch.Households;
 import reach.store.SnapshotReader;
 import reach.store.Store;

@@ -1,20 +1,20 @@
 package reach.solver;
 
-import reach.rpc.Refusals;
-import reach.base.Deadline;
-import reach.runtime.Versioned;
-import reach.question.GroupTotals;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.question.GroupTotals;
+import reach.rpc.Refusals;
 import reach.runtime.Loop;
 import reach.runtime.Timing;
+import reach.runtime.Versioned;
 
-/// Has the standing sizes counted afresh if they do not add up to what the replicas hold. Steps from
-/// replicas that differed leave them wrong for good, and a new gateway copies an old one's.
+/// Has the standing sizes counted afresh if they do not add up to what the replicas hold. Steps
+/// from replicas that differed leave them wrong for good, and a new gateway copies an old one's.
 final class SizeAudit implements Loop.Step {
   private static final Logger LOG = LoggerFactory.getLogger(SizeAudit.class);
 
@@ -53,7 +53,8 @@ final class SizeAudit implements Loop.Step {
       held = held.plus(agreedBy(group, own.snapshot));
     }
     if (!held.equals(own.totals)) {
-      LOG.warn("Counting the segments' sizes afresh: they give {}, and the shards {}", own.totals, held);
+      LOG.warn(
+          "Counting the segments' sizes afresh: they give {}, and the shards {}", own.totals, held);
       sizes.recount();
     }
   }

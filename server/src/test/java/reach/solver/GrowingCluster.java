@@ -1,7 +1,5 @@
 package reach.solver;
 
-import reach.runtime.Versioned;
-import reach.question.GroupTotals;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +16,7 @@ import reach.cluster.Role;
 import reach.manifest.ManifestReader;
 import reach.names.FixedNames;
 import reach.question.GroupCall;
+import reach.question.GroupTotals;
 import reach.question.Question;
 import reach.question.Reply;
 import reach.question.Request;
@@ -26,6 +25,7 @@ import reach.question.Tally;
 import reach.rpc.LocalNetwork;
 import reach.runtime.Hedgers;
 import reach.runtime.Signal;
+import reach.runtime.Versioned;
 import reach.sketch.Sharding;
 import reach.sketch.SketchSpec;
 import reach.stream.FakeReplicas;

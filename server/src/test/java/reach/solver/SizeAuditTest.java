@@ -1,12 +1,12 @@
 package reach.solver;
 
-import reach.cluster.Role;
-import reach.cluster.Member;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import reach.cluster.Member;
+import reach.cluster.Role;
 
 class SizeAuditTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);

@@ -1,7 +1,7 @@
 package reach.store.table;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /// Each segment's newest size in this group, in two bytes. The few that do not fit are apart.
 ///
@@ -84,7 +84,8 @@ public final class SizeTable {
   public IntStream segmentsFrom(int first) {
     return IntStream.iterate(
             nextUsedPage(first >>> PAGE_BITS), page -> page >= 0, page -> nextUsedPage(page + 1))
-        .flatMap(page -> IntStream.rangeClosed(Math.max(first, page * PAGE), page * PAGE + (PAGE - 1)));
+        .flatMap(
+            page -> IntStream.rangeClosed(Math.max(first, page * PAGE), page * PAGE + (PAGE - 1)));
   }
 
   /// Takes a range of indexes.

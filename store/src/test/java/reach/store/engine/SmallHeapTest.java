@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
 import reach.change.Change;
+import reach.change.Days;
 import reach.change.ErasureSlices;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
@@ -44,6 +46,14 @@ class SmallHeapTest {
     try (Store store = LsmStore.open(dir.resolve("rows"), Stores.IDENTITY)) {
       eraseGiants(store);
       expectChange(store, -GIANTS * LONG_ROW);
+    }
+    try (Store store = LsmStore.open(dir.resolve("rule"), Stores.IDENTITY)) {
+      var names = RoaringBitmap.bitmapOfRange(0, 40_000_000);
+      apply(store, Stores.randomPairs(1, 1_000, 100, 1_000, false));
+      apply(store, SliceFormat.write(new Change.Redate(20_000, names)));
+      apply(store, SliceFormat.write(new Change.Redate(Days.NONE, names)));
+      store.flush();
+      assertThat(store.diskBytes()).isLessThan(100_000);
     }
     // A restart replays those snapshots.
     for (String name : List.of("list", "rows")) {

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Refusal;
 import reach.change.Change;
@@ -117,9 +119,7 @@ final class Draft implements AutoCloseable {
       case Change.Commit commit -> commit(commit);
       case Change.Abandon _, Change.Describe _ -> {}
       case Change.Delete(RoaringBitmap listed) -> delete(withPairs(listed));
-      case Change.Redate(int day, RoaringBitmap segments) ->
-          // A segment that is empty by now may still have a header to take away.
-          redate(day == Days.NONE ? segments.toArray() : withPairs(segments), day);
+      case Change.Redate(int day, RoaringBitmap segments) -> redate(segments, day);
       case Change.Expire expire -> expire(expire);
     }
     expiring = NO_SEGMENTS;
@@ -393,6 +393,18 @@ final class Draft implements AutoCloseable {
       redate(segments, Days.NONE);
     }
     replace(RecordSource.of(declarations(segments)));
+  }
+
+  /// A rule may cover more names than the heap can list, and this store may have few of them.
+  private void redate(RoaringBitmap segments, int day) {
+    int[] buffer = new int[batchPairs];
+    for (BatchIterator batches = segments.getBatchIterator(); batches.hasNext(); ) {
+      int[] some = Arrays.copyOf(buffer, batches.nextBatch(buffer));
+      RoaringBitmap headed = day == Days.NONE ? days.over(view).withHeaders(some) : NO_SEGMENTS;
+      // A segment that is empty by now may still have a header to take away.
+      IntPredicate affected = segment -> tables.sizes().of(segment) > 0 || headed.contains(segment);
+      redate(Arrays.stream(some).filter(affected).toArray(), day);
+    }
   }
 
   private void redate(int[] segments, int day) {

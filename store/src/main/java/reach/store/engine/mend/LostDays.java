@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.apache.commons.io.function.Uncheck;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -163,7 +162,8 @@ final class LostDays {
   }
 
   private int[] lostSegmentsIn(SizeTable sizes) {
-    return sizes.segmentsFrom(0)
+    return sizes
+        .segmentsFrom(0)
         .filter(
             segment ->
                 holes.meets(

@@ -122,6 +122,21 @@ public record DayLayers(
     return segments;
   }
 
+  /// Those of some ascending segments whose header has a day.
+  public RoaringBitmap withHeaders(int[] segments) {
+    var headed = new RoaringBitmap();
+    DayRecords found =
+        segments.length == 0
+            ? DayRecords.EMPTY
+            : read(new KeyRanges(segments, 0, 0), 2 * segments.length).orElseThrow();
+    for (int i = 0; i < found.size(); i++) {
+      if (DayRecords.isHeader(found.keys()[i]) && found.updates()[i] != DayRecords.CLEAR) {
+        headed.add(Records.major(found.keys()[i]));
+      }
+    }
+    return headed;
+  }
+
   public boolean isEmpty() {
     return runs.isEmpty() && arrays.isEmpty();
   }
