@@ -44,3 +44,5 @@ The final form, with the other fixes to the planner, against 0.7.0 on 108M pairs
 | small | 49 to 55 | 1.6 to 4.0 | 2.3 to 2.6 |
 | gentle | 70 to 60 | 1.8 to 2.2 | 2.6 to 2.7 |
 | flat | 84 to 86 | 3.0 to 3.3 | 3.1 to 3.2 |
+
+The benchmark on flat data then had no refusal and a longest wait of 11 s, at 132 core-ms a plan against 0.7.0's 115. Each was run once.
