@@ -66,7 +66,7 @@ The planner draws the same [sketches](../docs/accuracy.md#the-rule) as any plan.
 3. **If the budget barred nothing,** the answer is the ordinary plan, provided that it fits.
 4. **Widen.** A *rival* is a segment that is large and cheap enough to beat a pick. All rivals are listed if they are few. Otherwise a screen of sampled rows, cut to the rivals, names the likeliest. Screens go on, and grow, until what they may have missed is under 1.2% of the reach.
 5. **Guard against ties,** if every slot is used and tied picks lost 4% to each other. If the rivals' whole columns have up to 3.6M pairs, the yardstick itself runs on them. Otherwise an ordinary plan among the rivals, with its [challenge](../docs/accuracy.md#the-challenge), joins the list.
-   If that plan shows a family, up to 16M pairs are read whole.
+   If that plan shows a family, up to 16M pairs are read whole: all rivals, or else [the likeliest](bugs/priced-ties-among-too-many-rivals.md).
 6. **Count** each pick's cost on other households. The sample grows with the spread of the prices. Picks that do not fit are dropped from the end, and if that loses over 1.2%, the search is made again with a corrected sum.
 
 ## On a cluster
@@ -91,8 +91,12 @@ One node on a very busy machine answered 42 questions once with each build: 5 to
 | sizes | 0.7.0, in all | slowest | 0.8.0, in all | slowest |
 |---|---|---|---|---|
 | a power law | 87 s | 29.8 s | 82 s | 19.5 s |
+| 90 to 130 households each | 143 s | 23.8 s | 150 s | 23.3 s |
 
-The machine's load hides any difference in time. Of the 42 plans, 13 took more rounds, at worst 14 in place of 5.
+The machine's load hides any difference in time. On the power law, 14 plans took more rounds, at worst 14 in place of 5.
+
+Those questions missed one. With 3,000 picks in a target under `lowest` billing, the first version took 14 s against 7 s, and timed out once under more load. So did 10,000 picks.
+Nearly all of that went on runs that reached the same. Dear runs now stop once they are level or within 3% of the ceiling, and a plan of over 300 picks keeps its old allowance unless a segment may fit late. The two then took 1.8 s and 4.7 s.
 
 ## Open
 

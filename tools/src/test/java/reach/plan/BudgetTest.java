@@ -12,12 +12,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.Billing;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -210,12 +212,39 @@ class BudgetTest {
 
   @Test
   void planFindsTheFamilyThatTheYardstickWinsByATie() throws IOException {
-    Ask ask = HardCatalog.CROWDED_HALVES.build(data).getLast();
+    expectTheFamily(HardCatalog.CROWDED_HALVES, 0.73, PricedLab::score);
+  }
+
+  @Test
+  void planFindsThatFamilyAmongMoreRivalsThanItCanHold() throws IOException {
+    expectTheFamily(HardCatalog.CROWDED_HALVES, 0.73, holding(40_000, 800_000));
+  }
+
+  @Test
+  @ExpectedToFail("no race follows the yardstick, so ties are settled only on columns that fit")
+  void planFindsAFamilyWhoseOwnColumnsItCannotHold() throws IOException {
+    expectTheFamily(HardCatalog.STALE_BANDS, 0.4, holding(10_000, 100_000));
+  }
+
+  private static BiFunction<PricedLab, PlanRequest, PricedLab.Score> holding(
+      int cheapPairs, int heldPairs) {
+    var budgets =
+        new Budgets(20_000, 130, 1_024, cheapPairs, heldPairs, 1_800_000, 200_000, 30_000, 200_000);
+    return (lab, request) -> lab.score(request, 1, budgets);
+  }
+
+  /// @param share of the cost of the plan that no budget holds back
+  private void expectTheFamily(
+      HardCatalog catalog,
+      double share,
+      BiFunction<PricedLab, PlanRequest, PricedLab.Score> scoring)
+      throws IOException {
+    Ask ask = catalog.build(data).getLast();
     PairSource source = data.source();
     try (Lab plain = new Lab(source, dir)) {
       PricedLab lab = PricedLab.of(plain, source, Card.TWO_LEVELS, 1);
       double full = lab.plan(within(1e9, Billing.LOWEST, ask)).cost().doubleValue();
-      lab.score(within(0.73 * full, Billing.LOWEST, ask)).expectThePromise("the plan");
+      scoring.apply(lab, within(share * full, Billing.LOWEST, ask)).expectThePromise("the plan");
     }
   }
 
@@ -252,9 +281,10 @@ class BudgetTest {
   }
 
   /// The first screen finds good free segments, which raises the worth and so makes new rivals.
-  @Test
-  void aScreenSettlesNothingAboutRivalsThatItDidNotLookAt() throws IOException {
-    var random = new SplittableRandom(7);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void aScreenSettlesNothingAboutRivalsThatItDidNotLookAt(int seed) throws IOException {
+    var random = new SplittableRandom(seed);
     List<int[]> east = new ArrayList<>();
     for (int i = 0; i < 10_500; i++) {
       boolean county = i % 21 == 0;

@@ -218,7 +218,8 @@ final class BudgetPlanner {
   /// Where tied picks overlap, a lead of one household may start the yardstick on a family of
   /// segments that do not. Only running it on the rivals' whole columns settles that. If those are
   /// dear, the ordinary planner first plans among the rivals, since its challenge looks for
-  /// families. The columns are then read if it found one, and they fit.
+  /// families. The columns are then read if it found one. If they do not fit, only the likeliest
+  /// are.
   private PricedDraft guarded(PricedDraft draft) {
     if (guarded || !isContested(draft)) {
       return draft;
@@ -229,10 +230,13 @@ final class BudgetPlanner {
     Optional<int[]> all = scout.allRivals(bars, households, 1, AFFORDABLE * budgets.cheapPairs());
     PricedDraft best = draft;
     if (all.isEmpty()) {
-      Outcome plan = ordinary(scout.pool(draft.bars()), draft);
+      Outcome plan = ordinary(scout.pool(draft.bars(), Tariff.MAX_PRICE), draft);
       best = with(plan, draft);
       if (best.spreadOf(plan.picks()) > FAMILY * Math.min(1, draft.spreadOf(draft.picks()))) {
-        all = scout.allRivals(bars, households, 1, budgets.heldPairs());
+        all =
+            scout
+                .allRivals(bars, households, 1, budgets.heldPairs())
+                .or(() -> Optional.of(families(plan, draft)));
       }
     }
     if (all.isEmpty()) {
@@ -251,6 +255,16 @@ final class BudgetPlanner {
     return run.steps().size() == problem.slots()
         && room(draft) > AT_STAKE
         && score * Guard.stake(context, draft.list().followSegments(draft.picks())) > AT_STAKE;
+  }
+
+  /// A draft's contenders, with the picks of an ordinary plan and of one among cheaper rivals.
+  private int[] families(Outcome plan, PricedDraft draft) {
+    int[] found = SegmentLists.join(draft.search().contenders(), plan.picks());
+    double mean = Arrays.stream(tariff.pricesOf(plan.picks())).average().orElse(0);
+    Candidates cheaper = scout.pool(draft.bars(), (int) mean - 1);
+    return cheaper.count() == 0
+        ? found
+        : SegmentLists.join(found, ordinary(cheaper, draft).picks());
   }
 
   /// A draft whose list also has an ordinary plan's picks, or only those if that is better.

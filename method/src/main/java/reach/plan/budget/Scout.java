@@ -115,9 +115,12 @@ final class Scout {
     return cost(rivals, households, rate) <= most ? Optional.of(rivals) : Optional.empty();
   }
 
-  /// The noted rivals, as a pool of their own.
-  Candidates pool(List<Bar> bars) {
-    int[] rivals = bands.notedRivals(bars);
+  /// The noted rivals up to a price, as a pool of their own.
+  Candidates pool(List<Bar> bars, int dearest) {
+    int[] rivals =
+        Arrays.stream(bands.notedRivals(bars))
+            .filter(rival -> tariff.prices().of(rival) <= dearest)
+            .toArray();
     int[] sizes = Arrays.stream(rivals).map(bands::sizeAtMost).toArray();
     return new Candidates(rivals, sizes, Candidates.ranked(problem.k()), problem.byName());
   }

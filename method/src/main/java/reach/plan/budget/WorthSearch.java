@@ -20,6 +20,9 @@ final class WorthSearch {
   /// The search ends once the best run is within this share of the ceiling.
   private static final double GAP = 0.005;
 
+  /// Where runs are dear, one within this share of it spares the yardstick's.
+  private static final double DEAR_GAP = 0.03;
+
   /// The worth first moves by this factor, and then by its square and so on, until it is enclosed.
   private static final double FIRST_STEP = 1.12;
 
@@ -38,8 +41,11 @@ final class WorthSearch {
   /// They are also tried while a whole search takes no more than this.
   private static final long SPARE_WORK = 150_000;
 
-  /// Where the ceiling settles nothing, the yardstick's own runs get this much.
+  /// Where the ceiling settles nothing, the yardstick's own runs get this much, for up to so many
+  /// picks.
   private static final long YARDSTICK_WORK = 40_000_000;
+
+  private static final int FEW_PICKS = 300;
 
   /// A segment that fits only after other picks matters if it may add this share of the gain.
   private static final double LATE = 0.03;
@@ -78,17 +84,34 @@ final class WorthSearch {
     below = best;
     ceiling = ceilingOf(best);
     enclose();
-    while (!isClose() && below.barred() != above.barred() && enclosed().ratio() > SAME) {
+    while (!isClose()
+        && below.barred() != above.barred()
+        && enclosed().ratio() > SAME
+        && !isLevel(start)) {
       attempt(enclosed().middle());
     }
-    fitsLate = greedy.lateGain(money, best.gain()) > LATE * best.gain();
-    boolean sure = isSure();
-    followYardstick(yardstick, sure ? start + SPARE_WORK : greedy.work() + YARDSTICK_WORK);
+    double late = Math.min(greedy.lateGain(money, best.gain()), greedy.open() - best.gain());
+    fitsLate = late > LATE * best.gain();
+    boolean isDear = greedy.work() - start > MORE_WORK;
+    boolean sure = isSure() || (isDear && !fitsLate && best.gain() >= (1 - DEAR_GAP) * ceiling);
+    followYardstick(yardstick, sure ? start + SPARE_WORK : greedy.work() + allowance());
     long until = sure ? start + SPARE_WORK : greedy.work() + MORE_WORK;
     double least = Math.min(above.worth(), worths.middle());
     for (int i = 0; i < MORE_WORTHS && (greedy.work() < until || (i == 0 && isLoose())); i++) {
       var _ = run(least * StrictMath.pow(WORTH_STEP, i), money, /* barredByAny= */ false);
     }
+  }
+
+  /// Whether runs are dear, and the two that closely enclose the worth reach the same.
+  private boolean isLevel(long start) {
+    return greedy.work() - start > MORE_WORK
+        && enclosed().ratio() < WORTH_STEP
+        && Math.abs(above.gain() - below.gain()) < GAP * best.gain();
+  }
+
+  /// The work for the yardstick's runs, if the ceiling settles nothing.
+  private long allowance() {
+    return fitsLate || best.steps().size() <= FEW_PICKS ? YARDSTICK_WORK : MORE_WORK;
   }
 
   private void enclose() {
@@ -145,10 +168,12 @@ final class WorthSearch {
   ///
   /// @param most their money
   Run lenient(double most) {
+    long until = greedy.work() + allowance();
     Stream<Run> made =
         Stream.concat(Stream.of(best), isSure() ? Stream.empty() : followed.stream());
     return Stream.concat(made.map(Run::worth), Stream.of(Double.POSITIVE_INFINITY))
         .distinct()
+        .filter(worth -> worth == best.worth() || greedy.work() < until)
         .map(worth -> greedy.runLeniently(worth, most, /* barredByAny= */ false))
         .reduce((one, other) -> other.beats(one) ? other : one)
         .orElseThrow();
