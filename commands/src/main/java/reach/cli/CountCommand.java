@@ -58,6 +58,9 @@ public final class CountCommand implements Callable<Integer> {
   /// A priced plan is counted with its cost, unless a pick has lost its price since.
   private boolean keepsSavedPricing = true;
 
+  /// That of the command line.
+  private Target target = Target.EVERYONE;
+
   @Override
   public Integer call() {
     return Terminal.run(this::count);
@@ -65,14 +68,15 @@ public final class CountCommand implements Callable<Integer> {
 
   private int count() {
     Form form = output.form();
-    List<String> ids = segments.ids();
     require(
-        !ids.isEmpty() || !planFiles.isEmpty(),
+        !segments.isEmpty() || !planFiles.isEmpty(),
         "name the segments to count, or give --segment-file or --plan");
     require(planFiles.size() <= 2, "give --plan once, or twice to compare two plans");
     require(planFiles.size() < 2 || form != Form.CSV, "--csv takes one plan at a time");
     List<SavedPlan> plans = planFiles.stream().map(SavedPlan::read).toList();
     try (ReachClient client = connection.open()) {
+      List<String> ids = segments.ids(new IdLists(client, question.when()));
+      target = question.target(client);
       try {
         print(client, plans, ids);
       } catch (Refusal refusal) {
@@ -93,9 +97,7 @@ public final class CountCommand implements Callable<Integer> {
       return;
     }
     ReachRequest request =
-        plans.isEmpty()
-            ? request(ids, question.target(), Pricing.NONE)
-            : request(plans.getFirst(), ids);
+        plans.isEmpty() ? request(ids, target, Pricing.NONE) : request(plans.getFirst(), ids);
     switch (output.form()) {
       case JSON -> Terminal.json(client.reachJson(request));
       case CSV -> {
@@ -133,7 +135,7 @@ public final class CountCommand implements Callable<Integer> {
     ReachRequest saved = plan.answer().recount();
     return request(
         Stream.concat(saved.segments().stream(), more.stream()).toList(),
-        saved.target().and(question.target()),
+        saved.target().and(target),
         keepsSavedPricing ? requireNonNull(plan.answer().question()).pricing() : Pricing.NONE);
   }
 

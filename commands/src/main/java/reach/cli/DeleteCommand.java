@@ -22,7 +22,6 @@ import reach.base.Refusal;
 import reach.base.Words;
 import reach.client.ReachClient;
 import reach.load.SegmentParts;
-import reach.load.input.ReadOptions;
 
 @Command(
     name = "delete",
@@ -50,8 +49,7 @@ public final class DeleteCommand implements Callable<Integer> {
       showDefaultValue = NEVER)
   private List<String> prefixes = new ArrayList<>();
 
-  @Option(names = "--unended-line", description = ReadOptions.UNENDED_LINE)
-  private boolean unendedLine;
+  @Mixin private SegmentOptions.Reading reading;
 
   @Option(
       names = "--allow-unknown",
@@ -70,9 +68,9 @@ public final class DeleteCommand implements Callable<Integer> {
   }
 
   private int deleteAndReport() {
-    Selection all = segments.selection(prefixes, !unendedLine, "delete");
     try (ReachClient client = connection.open();
         var before = new SnapshotBefore(client::snapshot)) {
+      Selection all = segments.selection(client, prefixes, reading, "delete");
       return deleteAndReport(client, all, before);
     }
   }

@@ -8,14 +8,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reach.api.DetailReceipt;
 import reach.base.Refusal;
 import reach.client.FileErrors;
 import reach.client.ReachClient;
-import reach.io.DetailCsv;
+import reach.load.text.RateCard;
 
 @Command(
     name = "describe",
@@ -34,6 +36,12 @@ public final class DescribeCommand implements Callable<Integer> {
       description =
           "CSV with the column segment and one or both of name and cpm, or - for standard input.")
   private Path file;
+
+  @Option(
+      names = "--apostrophes",
+      negatable = true,
+      description = "Keep or drop the apostrophe of cells such as '96. Default: as the file shows.")
+  private @Nullable Boolean apostrophes;
 
   private final List<String> firstUnknown = new ArrayList<>();
   private long unknown;
@@ -58,21 +66,21 @@ public final class DescribeCommand implements Callable<Integer> {
   private boolean read(DetailParts parts) {
     boolean piped = file.toString().equals("-");
     String name = piped ? "standard input" : file.toString();
+    List<Refusal.BadRow> bad;
     try (InputStream in = piped ? System.in : Files.newInputStream(file)) {
-      DetailCsv.readFile(in, parts::add);
-      return true;
+      bad = RateCard.read(in, apostrophes, note -> Terminal.note(name + ": " + note), parts::add);
     } catch (IOException e) {
       throw FileErrors.cannotRead(name, e);
-    } catch (Refusal refusal) {
-      List<Refusal.BadRow> bad = refusal.badRows();
-      bad.stream()
-          .limit(BAD_ROWS_SHOWN)
-          .forEach(
-              row -> Terminal.error("%s, line %d: %s".formatted(name, row.line(), row.detail())));
+    }
+    bad.stream()
+        .limit(BAD_ROWS_SHOWN)
+        .forEach(
+            row -> Terminal.error("%s, line %d: %s".formatted(name, row.line(), row.detail())));
+    if (!bad.isEmpty()) {
       Terminal.error(
           (bad.size() > BAD_ROWS_SHOWN ? "more rows are bad; " : "") + "nothing was changed");
-      return false;
     }
+    return bad.isEmpty();
   }
 
   private int send(DetailParts parts, ReachClient client) throws IOException {

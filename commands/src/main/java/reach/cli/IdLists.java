@@ -3,35 +3,64 @@ package reach.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import reach.api.IdLimits;
-import reach.base.Words;
-import reach.client.FileErrors;
-import reach.load.text.LineEnd;
-import reach.load.text.ListShape;
+import reach.api.SearchRequest;
+import reach.api.SegmentList;
+import reach.api.When;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.client.ReachClient;
+import reach.load.input.BadInput;
+import reach.load.text.SegmentFile;
+import reach.load.text.SegmentFile.Line;
 
-/// Lists of segment IDs, from the command line and from files with one ID a line.
-final class IdLists {
-  private static final Pattern PADDING = Pattern.compile("^\\h+|\\h+$");
+/// Lists of segment IDs, from the command line and from files. A line that a spreadsheet may have
+/// written is taken bare, unless a segment has it exactly as it is.
+record IdLists(ReachClient client, When when) {
+  private static final int PAGE = 1_000;
 
-  private IdLists() {}
+  /// The order in which a search lists IDs.
+  private static final Comparator<String> BY_BYTES =
+      Comparator.comparing(id -> id.getBytes(UTF_8), Arrays::compareUnsigned);
 
-  static List<String> of(List<String> ids, List<Path> files) {
-    return of(ids, files, false);
+  List<String> of(List<String> ids, List<Path> files) {
+    List<String> all = new ArrayList<>(decoded(ids));
+    for (Path file : files) {
+      all.addAll(meant(SegmentFile.read(file, /* changes= */ false, /* needsLineEnd= */ false)));
+    }
+    return all;
   }
 
-  /// @param needsLineEnd whether to refuse a file that may be cut inside its last ID
-  static List<String> of(List<String> ids, List<Path> files, boolean needsLineEnd) {
-    List<String> all = new ArrayList<>(decoded(ids));
-    files.forEach(file -> all.addAll(read(file, needsLineEnd)));
-    return all;
+  /// An exclusion that matches nothing is no error, so one that was pasted is read as a file's is.
+  List<String> exclusions(List<String> ids, List<Path> files) {
+    return of(meant(decoded(ids).stream().map(Line::of).toList()), files);
+  }
+
+  /// A line that a segment has as it is needs `verbatim`. Otherwise a repeat of a deletion would
+  /// find that segment gone, and delete the bare one.
+  List<String> toChange(Path file, boolean verbatim, boolean needsLineEnd) {
+    List<Line> lines = SegmentFile.read(file, /* changes= */ true, needsLineEnd);
+    if (verbatim) {
+      return lines.stream().map(Line::written).toList();
+    }
+    List<String> ids = meant(lines);
+    for (int at = 0; at < ids.size(); at++) {
+      Line line = lines.get(at);
+      if (!line.hasMore() && !ids.get(at).equals(line.bare())) {
+        throw twoReadings(line, "pass --verbatim-ids if it is meant as written, or write it bare");
+      }
+    }
+    return ids;
   }
 
   /// Returns the arguments, unless the JVM has put U+FFFD in place of bytes that are not UTF-8.
@@ -45,47 +74,56 @@ final class IdLists {
     return arguments;
   }
 
-  /// An ID without what copying it from a spreadsheet or from `plan --csv` adds: blanks around it,
-  /// the quotes of CSV, and the apostrophe that keeps it text.
-  static String bare(String copied) {
-    String id = PADDING.matcher(copied).replaceAll("");
-    if (id.length() > 2 && id.startsWith("\"") && id.endsWith("\"")) {
-      id = id.substring(1, id.length() - 1).replace("\"\"", "\"");
-    }
-    if (id.length() > 1 && id.startsWith("'") && !Character.isLetter(id.codePointAt(1))) {
-      id = id.substring(1);
-    }
-    return id.isEmpty() ? copied : id;
+  private List<String> meant(List<Line> lines) {
+    Set<String> existing =
+        existing(
+            lines.stream()
+                .filter(line -> !line.written().equals(line.bare()))
+                .flatMap(
+                    line ->
+                        line.hasMore()
+                            ? Stream.of(line.written(), line.bare())
+                            : Stream.of(line.written())));
+    return lines.stream().map(line -> meant(line, existing)).toList();
   }
 
-  /// Refuses an empty file: taken as no constraint, it would answer another question.
-  private static List<String> read(Path file, boolean needsLineEnd) {
-    String tooLong =
-        "%s lists more than %s segments, the limit"
-            .formatted(file, Words.grouped(IdLimits.PER_LIST));
-    List<String> ids = new ArrayList<>();
-    try (var bytes = new LineEnd(Files.newInputStream(file));
-        var lines = new BufferedReader(new InputStreamReader(bytes, UTF_8.newDecoder()))) {
-      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-        String id = line.startsWith("\uFEFF") ? line.substring(1) : line;
-        if (!id.isBlank()) {
-          require(ids.size() < IdLimits.PER_LIST, tooLong);
-          ids.add(id);
-          bytes.noteId(id);
-        }
-      }
-      require(
-          !needsLineEnd || !bytes.mayCutId(),
-          file + ": " + LineEnd.message("a shortened ID may name another segment"));
-    } catch (IOException e) {
-      throw FileErrors.cannotRead(file.toString(), e);
+  private static String meant(Line line, Set<String> existing) {
+    if (existing.contains(line.written())) {
+      return line.written();
     }
-    require(!ids.isEmpty(), file + " lists no segments");
-    // pandas gives a column with no name the header 0, and segments are often numbered.
-    require(
-        !ids.getFirst().equals("0") || !ListShape.mayBeHeader(ids),
-        file
-            + ": its first line, 0, may be a header; remove it, or move it down if it is a segment");
-    return ids;
+    if (line.hasMore() && existing.contains(line.bare())) {
+      throw twoReadings(line, "put it in quotes if it is one ID, or name the columns in a header");
+    }
+    return line.hasMore() ? line.written() : line.bare();
+  }
+
+  private static Refusal twoReadings(Line line, String remedy) {
+    return new Refusal(
+        Reason.MALFORMED,
+        "%s could be a segment, or stand for %s; %s"
+            .formatted(BadInput.quote(line.written()), BadInput.quote(line.bare()), remedy));
+  }
+
+  /// Lists the segments from just before each of the IDs, so that one page settles many.
+  private Set<String> existing(Stream<String> ids) {
+    NavigableSet<String> sought = new TreeSet<>(BY_BYTES);
+    ids.filter(id -> id.getBytes(UTF_8).length <= IdLimits.BYTES).forEach(sought::add);
+    Set<String> found = new HashSet<>();
+    for (String after = ""; after != null; ) {
+      String next = sought.higher(after);
+      if (next == null) {
+        break;
+      }
+      String before = next.substring(0, next.offsetByCodePoints(next.length(), -1));
+      String from = BY_BYTES.compare(before, after) > 0 ? before : after;
+      SegmentList page =
+          client.segments(new SearchRequest("", "", PAGE, from, when.snapshot(), when.cluster()));
+      page.segments().stream()
+          .map(SegmentList.Entry::id)
+          .filter(sought::contains)
+          .forEach(found::add);
+      after = page.next();
+    }
+    return found;
   }
 }

@@ -7,7 +7,6 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -141,9 +140,8 @@ public final class PlanCommand implements Callable<Integer> {
 
   private int plan() {
     Form form = output.form();
-    PlanRequest asked = request();
     try (ReachClient client = connection.open()) {
-      PlanRequest request = withBareExclusions(asked, client);
+      PlanRequest request = request(client);
       if (form == Form.JSON) {
         Terminal.json(client.planJson(request));
       } else if (form == Form.CSV) {
@@ -158,11 +156,12 @@ public final class PlanCommand implements Callable<Integer> {
     return 0;
   }
 
-  private PlanRequest request() {
+  private PlanRequest request(ReachClient client) {
+    var lists = new IdLists(client, question.when());
     var candidates =
         new Selection(
             IdLists.decoded(prefixes),
-            IdLists.of(candidate, candidateFiles),
+            lists.of(candidate, candidateFiles),
             given("--words", words));
     Pricing billed = question.pricing();
     return new PlanRequest(
@@ -170,10 +169,10 @@ public final class PlanCommand implements Callable<Integer> {
         candidates.equals(Selection.NONE) ? null : candidates,
         new Selection(
             IdLists.decoded(excludedPrefixes),
-            IdLists.of(exclude, excludeFiles),
+            lists.exclusions(exclude, excludeFiles),
             given("--exclude-words", excludedWords)),
-        IdLists.of(include, includeFiles),
-        question.target(),
+        lists.of(include, includeFiles),
+        question.target(client),
         question.exact(),
         compare,
         prove,
@@ -188,21 +187,5 @@ public final class PlanCommand implements Callable<Integer> {
     }
     require(!IdLists.decoded(SearchWords.split(option, words)).isEmpty(), option + " has no word");
     return words;
-  }
-
-  /// Makes each excluded ID [bare][IdLists#bare], unless a segment has it exactly as it is. Only
-  /// the cluster can tell, at the cost of one more plan. The other lists refuse an ID that is
-  /// unknown.
-  private static PlanRequest withBareExclusions(PlanRequest request, ReachClient client) {
-    List<String> ids = request.exclude().segments();
-    if (ids.stream().allMatch(id -> IdLists.bare(id).equals(id))) {
-      return request;
-    }
-    Set<String> unmatched = Set.copyOf(client.plan(request).unmatched());
-    List<String> meant =
-        ids.stream().map(id -> unmatched.contains(id) ? IdLists.bare(id) : id).toList();
-    return request.withPool(
-        request.candidates(),
-        new Selection(request.exclude().prefixes(), meant, request.exclude().words()));
   }
 }

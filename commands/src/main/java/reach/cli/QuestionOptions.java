@@ -13,6 +13,7 @@ import reach.api.Billing;
 import reach.api.Pricing;
 import reach.api.Target;
 import reach.api.When;
+import reach.client.ReachClient;
 
 /// The options that `plan` and `count` share.
 final class QuestionOptions {
@@ -92,11 +93,12 @@ final class QuestionOptions {
   @Option(names = "--timeout-ms", paramLabel = "MS", description = "Give up after this long.")
   private int timeoutMs = When.NOW.timeoutMs();
 
-  Target target() {
+  Target target(ReachClient client) {
+    var lists = new IdLists(client, when());
     return new Target(
-        IdLists.of(allOf, allOfFiles),
-        IdLists.of(anyOf, anyOfFiles),
-        IdLists.of(noneOf, noneOfFiles),
+        lists.of(allOf, allOfFiles),
+        lists.of(anyOf, anyOfFiles),
+        lists.of(noneOf, noneOfFiles),
         IdLists.decoded(allOfAny).stream().map(QuestionOptions::alternatives).toList());
   }
 

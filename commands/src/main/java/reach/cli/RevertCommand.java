@@ -18,7 +18,6 @@ import reach.base.Refusal;
 import reach.base.Words;
 import reach.client.ReachClient;
 import reach.load.SegmentParts;
-import reach.load.input.ReadOptions;
 
 @Command(
     name = "revert",
@@ -49,8 +48,7 @@ public final class RevertCommand implements Callable<Integer> {
       showDefaultValue = NEVER)
   private List<String> prefixes = new ArrayList<>();
 
-  @Option(names = "--unended-line", description = ReadOptions.UNENDED_LINE)
-  private boolean unendedLine;
+  @Mixin private SegmentOptions.Reading reading;
 
   @Option(
       names = "--allow-unknown",
@@ -65,9 +63,9 @@ public final class RevertCommand implements Callable<Integer> {
   }
 
   private int revertAndReport() {
-    Selection all = segments.selection(prefixes, !unendedLine, "revert");
     try (ReachClient client = connection.open();
         var before = new SnapshotBefore(client::snapshot)) {
+      Selection all = segments.selection(client, prefixes, reading, "revert");
 
       try {
         revert(client, all);

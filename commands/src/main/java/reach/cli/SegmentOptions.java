@@ -10,7 +10,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reach.api.IdLimits;
 import reach.api.Selection;
+import reach.api.When;
 import reach.base.Words;
+import reach.client.ReachClient;
+import reach.load.input.ReadOptions;
 
 /// The segments that `count`, `delete` or `revert` is given.
 final class SegmentOptions {
@@ -27,18 +30,31 @@ final class SegmentOptions {
       showDefaultValue = NEVER)
   private List<Path> files = new ArrayList<>();
 
-  List<String> ids() {
-    return ids(false);
+  /// How a command that changes segments reads their files.
+  static final class Reading {
+    @Option(names = "--unended-line", description = ReadOptions.UNENDED_LINE)
+    private boolean unendedLine;
+
+    @Option(
+        names = "--verbatim-ids",
+        description = "Take the files' IDs as written, with any quotes or spaces around them.")
+    private boolean verbatim;
   }
 
-  /// @param needsLineEnd whether to refuse a file that may be cut inside its last ID
-  List<String> ids(boolean needsLineEnd) {
-    return IdLists.of(segments, files, needsLineEnd);
+  boolean isEmpty() {
+    return segments.isEmpty() && files.isEmpty();
+  }
+
+  List<String> ids(IdLists lists) {
+    return lists.of(segments, files);
   }
 
   /// These segments and those under some prefixes, for a command that changes them.
-  Selection selection(List<String> prefixes, boolean needsLineEnd, String command) {
-    var all = new Selection(IdLists.decoded(prefixes), ids(needsLineEnd));
+  Selection selection(ReachClient client, List<String> prefixes, Reading reading, String command) {
+    List<String> ids = new ArrayList<>(IdLists.decoded(segments));
+    var lists = new IdLists(client, When.NOW);
+    files.forEach(file -> ids.addAll(lists.toChange(file, reading.verbatim, !reading.unendedLine)));
+    var all = new Selection(IdLists.decoded(prefixes), ids);
     require(!all.equals(Selection.NONE), "name the segments to " + command + ", or give --prefix");
     require(
         all.segments().size() <= IdLimits.PER_LIST,

@@ -1,5 +1,6 @@
 package reach.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -126,12 +127,73 @@ class CommandsTest {
   @Test
   void exclusionsCopiedFromCsvAreLeftOutUnlessTheyMatchAsTheyAre() throws IOException {
     Path file = Files.writeString(folder.resolve("ids"), "'9001\n\"'007\"\na \n'80s\n");
-    String answer = planWith("\"unmatched\": [\"'9001\", \"\\\"'007\\\"\", \"a \"]");
 
-    Run run = run(new PlanCommand(), 200, answer, "--exclude-file", file.toString());
+    Run run = run(new PlanCommand(), having("'80s", PLAN), "--exclude-file", file.toString());
 
     assertThat(Json.MAPPER.readTree(run.request()).at("/exclude/segments"))
         .hasToString("[\"9001\",\"007\",\"a\",\"'80s\"]");
+  }
+
+  /// A gateway whose searches list one segment.
+  private static Function<FakeGateway.Request, FakeGateway.Reply> having(String id, String answer) {
+    String list =
+        "{\"snapshot\":2,\"matches\":1,\"pairs\":1,\"segments\":[{\"id\":\"%s\",\"size\":1}]}"
+            .formatted(id);
+    return request ->
+        new FakeGateway.Reply(200, request.uri().contains("/segments") ? list : answer);
+  }
+
+  @Test
+  void aListOfSegmentsIsReadAsASpreadsheetSavesIt() throws IOException {
+    for (String text :
+        List.of(
+            "a/1,\r\na/2,\r\n,\r\n",
+            "\"a/1\"\n\"a/2\"\n",
+            "Never pick\nSegment ID\na/1\na/2\n",
+            "name;segment\nAutos;a/1\nPets;a/2\n")) {
+      for (var charset : List.of(UTF_8, UTF_16)) {
+        String file = Files.writeString(folder.resolve("ids"), text, charset).toString();
+        Run run =
+            run(
+                new PlanCommand(),
+                having("a/1", PLAN),
+                "--exclude-file",
+                file,
+                "--candidate-file",
+                file);
+        for (String list : List.of("/exclude/segments", "/candidates/segments")) {
+          assertThat(Json.MAPPER.readTree(run.request()).at(list)).hasToString("[\"a/1\",\"a/2\"]");
+        }
+      }
+    }
+  }
+
+  @Test
+  void anExclusionWithASecondColumnIsNotPassedOver() throws IOException {
+    Path file = Files.writeString(folder.resolve("ids"), "a/1,Autos\n");
+    Run run = run(new PlanCommand(), having("a/1", PLAN), "--exclude-file", file.toString());
+    assertThat(run.code()).isOne();
+    assertThat(run.err()).contains("name the columns");
+  }
+
+  @Test
+  void aDeletionNeverGuessesWhatItsFileMeans() throws IOException {
+    var gateway = having("a ", "{\"snapshot\":9}");
+    String padded = Files.writeString(folder.resolve("ids"), "a \n").toString();
+    assertThat(run(new DeleteCommand(), gateway, "--segment-file", padded).err())
+        .contains("--verbatim-ids");
+    var segments = new TreeSet<>(List.of("a", "a "));
+    run(
+        new DeleteCommand(),
+        request -> deletingTwoAtMost(segments, request),
+        "--verbatim-ids",
+        "--segment-file",
+        padded);
+    assertThat(segments).containsExactly("a");
+    String pairs = Files.writeString(folder.resolve("ids"), "segment,household\na,1\n").toString();
+    Run refused = run(new DeleteCommand(), gateway, "--segment-file", pairs);
+    assertThat(refused.err()).contains("\"household\"");
+    assertThat(refused.request()).isEmpty();
   }
 
   @Test

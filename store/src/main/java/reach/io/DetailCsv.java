@@ -17,12 +17,10 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -36,8 +34,8 @@ import reach.base.Scope;
 import reach.base.Words;
 import reach.change.Detail;
 
-/// Reads and checks CSV of segments' details, for the gateway and for the command alike. The header
-/// has `segment` and one or both of `name` and `cpm`, in any order. Nothing is trimmed.
+/// Reads and checks a request's CSV of segments' details. The header has `segment` and one or both
+/// of `name` and `cpm`, in any order. Nothing is trimmed.
 ///
 /// The parser is given one character for each byte. So a cell's length is in bytes, and text that
 /// is not UTF-8 is the fault of one row.
@@ -53,35 +51,43 @@ public final class DetailCsv {
   private static final int QUOTED_CHARACTERS = 60;
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
   private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,6}(\\.[0-9]{1,3})?");
-  private static final Pattern TEXT_MARK = Pattern.compile("'\\P{L}");
   private static final String HEADER_RULE =
       "the header must have segment, one or both of name and cpm, and nothing else";
 
-  /// A valid row. A detail is null if its column is absent, and empty if the row clears it.
+  /// A detail is null if its column is absent, and empty if the row clears it.
   ///
   /// @param segment in UTF-8, as the name is
   /// @param cpm as it was written
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  public record Row(byte[] segment, byte @Nullable [] name, @Nullable String cpm) {}
+  public record Row(byte[] segment, byte @Nullable [] name, @Nullable String cpm) {
+    /// What is outside its range, if anything.
+    public Optional<String> fault() {
+      if (segment.length == 0) {
+        return Optional.of("the segment is empty");
+      }
+      if (cpm != null
+          && !cpm.isEmpty()
+          && !(DECIMAL.matcher(cpm).matches() && thousandths(cpm) <= MAX_THOUSANDTHS)) {
+        return Optional.of(
+            "the cpm must be a number from 0 to 1000 with up to three decimals, such as 1.25, got "
+                + Words.quoted(cpm, QUOTED_CHARACTERS));
+      }
+      return faultIn("segment", segment, IdLimits.BYTES)
+          .or(() -> name == null ? Optional.empty() : faultIn("name", name, Detail.MAX_BYTES));
+    }
+  }
 
   private final List<BadRow> badRows = new ArrayList<>();
-  private final CharsetDecoder utf8 = UTF_8.newDecoder();
-  private final CharBuffer decoded = CharBuffer.allocate(IdLimits.BYTES);
   private final Scope scope;
-  private final boolean isFile;
   private Reason reason = Reason.MALFORMED;
-
-  /// Whether `reach segments --csv` wrote it, with apostrophes that keep its cells text.
-  private boolean isListing;
 
   private int columns;
   private int segmentColumn;
   private int nameColumn;
   private int cpmColumn;
 
-  private DetailCsv(Scope scope, boolean isFile) {
+  private DetailCsv(Scope scope) {
     this.scope = scope;
-    this.isFile = isFile;
   }
 
   /// Passes on the rows before the first bad one, and then refuses with a list of the bad ones. It
@@ -90,18 +96,12 @@ public final class DetailCsv {
   /// @param scope that of the request's token
   public static void readRequest(InputStream in, Scope scope, Consumer<Row> sink)
       throws IOException {
-    new DetailCsv(scope, /* isFile= */ false).read(in, REQUEST_ROWS, sink);
+    new DetailCsv(scope).read(in, sink);
   }
 
-  /// The same for a file of any length. Its header may have capitals, and it may be the output of
-  /// `reach segments --csv`.
-  public static void readFile(InputStream in, Consumer<Row> sink) throws IOException {
-    new DetailCsv(Scope.ALL, /* isFile= */ true).read(in, Long.MAX_VALUE, sink);
-  }
-
-  private void read(InputStream in, long mostRows, Consumer<Row> sink) throws IOException {
+  private void read(InputStream in, Consumer<Row> sink) throws IOException {
     try {
-      readAll(recordsIn(in), mostRows, sink);
+      readAll(recordsIn(in), sink);
     } catch (UncheckedIOException e) {
       throw requireNonNull(e.getCause());
     }
@@ -133,7 +133,7 @@ public final class DetailCsv {
         .iterator();
   }
 
-  private void readAll(Iterator<CsvRecord> records, long mostRows, Consumer<Row> sink) {
+  private void readAll(Iterator<CsvRecord> records, Consumer<Row> sink) {
     CsvRecord last = null;
     try {
       if (!records.hasNext()) {
@@ -152,11 +152,11 @@ public final class DetailCsv {
         if (last.getFieldCount() == 1 && last.getField(0).isEmpty()) {
           continue;
         }
-        if (++rows > mostRows) {
+        if (++rows > REQUEST_ROWS) {
           throw new Refusal(
               Reason.TOO_LARGE,
               "line %d: a request holds at most %s rows of details"
-                  .formatted(lineOf(last), Words.grouped(mostRows)));
+                  .formatted(lineOf(last), Words.grouped(REQUEST_ROWS)));
         }
         take(last, sink);
       }
@@ -182,16 +182,13 @@ public final class DetailCsv {
         : lineOf(record) + (int) (String.join(",", record.getFields()) + ",").lines().count();
   }
 
-  private boolean takeHeader(List<String> written) {
-    List<String> header =
-        isFile ? written.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList() : written;
-    isListing = isFile && header.contains("size");
+  private boolean takeHeader(List<String> header) {
     columns = header.size();
     segmentColumn = header.indexOf("segment");
     nameColumn = header.indexOf("name");
     cpmColumn = header.indexOf("cpm");
     long details = IntStream.of(nameColumn, cpmColumn).filter(column -> column >= 0).count();
-    return segmentColumn >= 0 && details > 0 && columns == (isListing ? 2 : 1) + details;
+    return segmentColumn >= 0 && details > 0 && columns == 1 + details;
   }
 
   private void take(CsvRecord record, Consumer<Row> sink) {
@@ -206,51 +203,40 @@ public final class DetailCsv {
         new Row(
             textOf(record.getField(segmentColumn)),
             nameColumn < 0 ? null : textOf(record.getField(nameColumn)),
-            cpmColumn < 0 ? null : record.getField(cpmColumn));
+            cpmColumn < 0 ? null : decoded(record.getField(cpmColumn)));
     faultIn(row).ifPresent(fault -> badRows.add(new BadRow(lineOf(record), fault)));
     if (badRows.isEmpty()) {
       sink.accept(row);
     }
   }
 
-  private byte[] textOf(String cell) {
-    byte[] bytes = cell.getBytes(ISO_8859_1);
-    boolean marked = isListing && TEXT_MARK.matcher(new String(bytes, UTF_8)).lookingAt();
-    return marked ? Arrays.copyOfRange(bytes, 1, bytes.length) : bytes;
+  private static byte[] textOf(String cell) {
+    return cell.getBytes(ISO_8859_1);
   }
 
   private Optional<String> faultIn(Row row) {
-    if (row.segment.length == 0) {
-      return Optional.of("the segment is empty");
-    }
-    if (!scope.covers(row.segment, 0, row.segment.length)) {
+    if (row.segment.length > 0 && !scope.covers(row.segment, 0, row.segment.length)) {
       reason = Reason.FORBIDDEN;
       return Optional.of("the segment " + scope.objectionTo(new String(row.segment, UTF_8)));
     }
-    String cpm = row.cpm;
-    if (cpm != null
-        && !cpm.isEmpty()
-        && !(DECIMAL.matcher(cpm).matches() && thousandths(cpm) <= MAX_THOUSANDTHS)) {
-      return Optional.of(
-          "the cpm must be a number from 0 to 1000 with up to three decimals, such as 1.25, got "
-              + quoted(cpm));
-    }
-    return faultIn("segment", row.segment, IdLimits.BYTES)
-        .or(
-            () ->
-                row.name == null ? Optional.empty() : faultIn("name", row.name, Detail.MAX_BYTES));
+    return row.fault();
   }
 
-  private Optional<String> faultIn(String column, byte[] text, int mostBytes) {
+  private static Optional<String> faultIn(String column, byte[] text, int mostBytes) {
     if (text.length > mostBytes) {
       return Optional.of("the " + column + " is longer than " + mostBytes + " bytes");
     }
-    return utf8.reset().decode(ByteBuffer.wrap(text), decoded.clear(), true).isError()
+    CharBuffer decoded = CharBuffer.allocate(text.length);
+    return UTF_8.newDecoder().decode(ByteBuffer.wrap(text), decoded, true).isError()
         ? Optional.of("the " + column + " is not valid UTF-8")
         : Optional.empty();
   }
 
+  private static String decoded(String cell) {
+    return new String(textOf(cell), UTF_8);
+  }
+
   private static String quoted(String cell) {
-    return Words.quoted(new String(cell.getBytes(ISO_8859_1), UTF_8), QUOTED_CHARACTERS);
+    return Words.quoted(decoded(cell), QUOTED_CHARACTERS);
   }
 }

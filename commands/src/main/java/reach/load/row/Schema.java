@@ -197,6 +197,11 @@ public final class Schema {
                 household);
   }
 
+  /// Whether a column has one of the usual names for a single segment.
+  public static boolean namesOneSegment(String column) {
+    return ONE_SEGMENT.contains(plain(column));
+  }
+
   /// A column's name without what does not matter in it.
   public static String plain(String name) {
     return DECORATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);

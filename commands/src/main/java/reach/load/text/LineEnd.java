@@ -22,14 +22,14 @@ public final class LineEnd extends FilterInputStream {
   }
 
   /// Notes the ID that a line ends in.
-  public void noteId(String id) {
+  void noteId(String id) {
     lengthsDiffer |= idLength >= 0 && id.length() != idLength;
     idLength = id.length();
   }
 
   /// Whether the text stopped inside a line, and nothing shows that its last ID is whole. Many
   /// programs end no last line, so IDs that all have one length are taken to show it.
-  public boolean mayCutId() {
+  boolean mayCutId() {
     return isMissing() && lengthsDiffer;
   }
 

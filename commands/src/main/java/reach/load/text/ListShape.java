@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 
 /// What the first IDs of a list have in common, by which a line that is no ID stands out. Codes of
 /// different kinds may share a list, so one code is odd among others only if it is very short.
-public final class ListShape {
+final class ListShape {
   /// A file has no more headers and closing lines of one shape. More show that its IDs are mixed.
   private static final int MOST_STRAYS = 2;
 
@@ -167,7 +167,7 @@ public final class ListShape {
   }
 
   /// Whether the first cell of a column may be its name, such as `email`, `0`, `V1` or `_col0`.
-  public static boolean mayBeHeader(List<String> cells) {
+  static boolean mayBeHeader(List<String> cells) {
     if (cells.isEmpty()) {
       return false;
     }

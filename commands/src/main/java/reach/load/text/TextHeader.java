@@ -30,15 +30,15 @@ import reach.load.row.Schema;
 public record TextHeader(
     char delimiter, int line, List<String> names, IdColumns columns, List<CsvRecord> sample) {
   static final int SAMPLE_BYTES = 64 * 1024;
-  private static final int MOST_TITLE_LINES = 30;
-  private static final List<Character> DELIMITERS = List.of(',', '\t', ';', '|');
+  static final int MOST_TITLE_LINES = 30;
+  static final List<Character> DELIMITERS = List.of(',', '\t', ';', '|');
 
   /// Unicode keeps this code out of text, so as the quote it turns quoting off.
   private static final char NO_QUOTE = '\uFFFF';
 
   /// A comment, Excel's line that names the delimiter, or one cell that has a space or ends in a
   /// colon.
-  private static final Pattern TITLE = Pattern.compile("#.*|sep=.?|[^{,\t;| ]*( [^,\t;|]*|:)");
+  static final Pattern TITLE = Pattern.compile("#.*|sep=.?|[^{,\t;| ]*( [^,\t;|]*|:)");
 
   /// A lone line that may be a column's name. Digits in one say which digest it holds, or that a
   /// tool has numbered it.
@@ -100,6 +100,31 @@ public record TextHeader(
   static CsvRecordHandler handler(int longest) {
     return CsvRecordHandler.of(
         row -> row.maxFields(longest).maxFieldSize(longest).maxRecordSize(longest));
+  }
+
+  /// The rows that are not blank. A line that is not CSV is passed over, as it may be a title.
+  static List<CsvRecord> rows(byte[] start, char delimiter, ReadOptions options) {
+    List<CsvRecord> rows = new ArrayList<>();
+    int skipped = 0;
+    while (skipped <= MOST_TITLE_LINES) {
+      try {
+        CsvReader<CsvRecord> reader =
+            reader(delimiter, options)
+                .build(handler(2 * SAMPLE_BYTES), new ByteArrayInputStream(start));
+        reader.skipLines(skipped);
+        reader.stream().filter(row -> !isBlank(row.getFields())).forEach(rows::add);
+        break;
+      } catch (CsvParseException e) {
+        skipped =
+            1
+                + Math.max(
+                    skipped, rows.isEmpty() ? 0 : (int) rows.getLast().getStartingLineNumber());
+      }
+    }
+    // The sample may end inside a row.
+    return start.length == SAMPLE_BYTES && rows.size() > 2
+        ? rows.subList(0, rows.size() - 1)
+        : rows;
   }
 
   static boolean isBlank(List<String> cells) {
@@ -433,29 +458,8 @@ public record TextHeader(
       return fitting.getFirst();
     }
 
-    /// The rows that are not blank. A line that is not CSV is passed over, as it may be a title.
     private List<CsvRecord> rows(char delimiter) {
-      List<CsvRecord> rows = new ArrayList<>();
-      int skipped = 0;
-      while (skipped <= MOST_TITLE_LINES) {
-        try {
-          CsvReader<CsvRecord> reader =
-              reader(delimiter, options)
-                  .build(handler(2 * SAMPLE_BYTES), new ByteArrayInputStream(start));
-          reader.skipLines(skipped);
-          reader.stream().filter(row -> !isBlank(row.getFields())).forEach(rows::add);
-          break;
-        } catch (CsvParseException e) {
-          skipped =
-              1
-                  + Math.max(
-                      skipped, rows.isEmpty() ? 0 : (int) rows.getLast().getStartingLineNumber());
-        }
-      }
-      // The sample may end inside a row.
-      return start.length == SAMPLE_BYTES && rows.size() > 2
-          ? rows.subList(0, rows.size() - 1)
-          : rows;
+      return TextHeader.rows(start, delimiter, options);
     }
   }
 }

@@ -10,9 +10,6 @@ import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reach.load.input.BadInput;
 import reach.load.input.ReadOptions;
@@ -37,7 +34,6 @@ public final class TextRows {
 
   private static final String OR_NO_QUOTES =
       "; if quotes are ordinary text in this file, pass --no-quotes";
-  private static final Pattern LINE_IN_MESSAGE = Pattern.compile("line (\\d+)");
 
   private final TextHeader header;
   private final IdColumns columns;
@@ -140,7 +136,8 @@ public final class TextRows {
         }
       }
     } catch (CsvParseException e) {
-      throw explain(e, longest);
+      sink.atLine(ParseFailures.lineOf(e));
+      throw ParseFailures.explain(e, longest, OR_NO_QUOTES);
     }
   }
 
@@ -354,28 +351,5 @@ public final class TextRows {
               .formatted(BadInput.quote(id)));
     }
     return bare;
-  }
-
-  /// The parser gives the line only in its message.
-  private BadInput explain(CsvParseException failure, int longest) {
-    if (failure.getCause() instanceof OutOfMemoryError inParser) {
-      throw inParser;
-    }
-    Matcher line = LINE_IN_MESSAGE.matcher(String.valueOf(failure.getMessage()));
-    sink.atLine(line.find() ? Long.parseLong(line.group(1)) : 1);
-    String cause =
-        String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
-    if (cause.contains("Unclosed")) {
-      return new BadInput("a quote is opened and never closed" + OR_NO_QUOTES);
-    }
-    if (cause.contains("after closing quote")) {
-      return new BadInput(
-          "text follows a closing quote; inside quotes, write a quote as \"\"" + OR_NO_QUOTES);
-    }
-    if (cause.contains("maximum buffer size") || cause.contains("size of")) {
-      return new BadInput(
-          "the row is over %,d characters long, or a quote is never closed".formatted(longest));
-    }
-    return new BadInput(cause);
   }
 }

@@ -1,0 +1,165 @@
+package reach.load.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static reach.load.text.SegmentSheet.ABSENT;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reach.base.Refusal.BadRow;
+import reach.io.DetailCsv;
+import reach.load.input.BadInput;
+import reach.load.row.Schema;
+import reach.load.text.SegmentSheet.Header;
+
+/// Reads a file of segments' names and prices.
+public final class RateCard {
+  private static final int MOST_BAD_ROWS = 1000;
+  private static final List<String> LISTING = List.of("segment", "size", "name", "cpm");
+  private static final Pattern LIKE_PRICE = Pattern.compile("price|cpm|cmp|rate|cost");
+  private static final Pattern LIKE_NAME = Pattern.compile("name|label|title");
+
+  /// `None` and `NA` are names too.
+  private static final Pattern NO_NAME =
+      Pattern.compile("\\\\N|NULL|null|\\(null\\)|<NA>|NaN|nan|#N/A|#[A-Z/0]+[!?]");
+
+  private final Header header;
+  private final int segment;
+  private final int name;
+  private final int cpm;
+  private final Apostrophes apostrophes;
+  private final Prices prices = new Prices();
+
+  private RateCard(Header header, @Nullable Boolean keepsApostrophes) {
+    this.header = header;
+    segment = header.segment();
+    name = header.column(RateCard::namesName);
+    cpm = header.column(RateCard::namesCpm);
+    apostrophes =
+        new Apostrophes(
+            keepsApostrophes == null ? null : !keepsApostrophes,
+            header.names().stream()
+                .map(Schema::plain)
+                .limit(LISTING.size())
+                .toList()
+                .equals(LISTING));
+  }
+
+  /// Gives the valid rows to `sink`, and returns the first of the others.
+  ///
+  /// @param keepsApostrophes whether one that starts a cell is part of it, if the user has said
+  public static List<BadRow> read(
+      InputStream in,
+      @Nullable Boolean keepsApostrophes,
+      Consumer<String> notes,
+      Consumer<DetailCsv.Row> sink)
+      throws IOException {
+    var sheet = new SegmentSheet(in);
+    List<BadRow> bad = new ArrayList<>();
+    Consumer<BadInput> refuse =
+        fault -> {
+          if (bad.size() < MOST_BAD_ROWS) {
+            bad.add(new BadRow((int) sheet.line(), String.valueOf(fault.getMessage())));
+          }
+        };
+    try {
+      var card = new RateCard(headerOf(sheet), keepsApostrophes);
+      card.checkOtherColumns(notes);
+      sheet.readRows(
+          card.header,
+          cells -> {
+            try {
+              sink.accept(card.row(cells));
+            } catch (BadInput fault) {
+              refuse.accept(fault);
+            }
+          });
+      card.apostrophes.finish();
+    } catch (BadInput fault) {
+      refuse.accept(fault);
+    }
+    return bad;
+  }
+
+  private static Header headerOf(SegmentSheet sheet) {
+    return sheet
+        .header(names -> names.stream().anyMatch(each -> namesName(each) || namesCpm(each)))
+        .orElseThrow(
+            () -> new BadInput("the header must have segment, and one or both of name and cpm"));
+  }
+
+  private static boolean namesName(String column) {
+    return Schema.plain(column).matches("(segment)?name");
+  }
+
+  private static boolean namesCpm(String column) {
+    return Schema.plain(column).matches("cpm(\\((\\p{Sc}|usd|eur|gbp)\\))?");
+  }
+
+  /// One of them may be meant as the detail that the header lacks.
+  private void checkOtherColumns(Consumer<String> notes) {
+    List<String> others =
+        IntStream.range(0, header.names().size())
+            .filter(column -> !isRead(column))
+            .mapToObj(header.names()::get)
+            .filter(column -> !column.isBlank() && !Schema.plain(column).equals("size"))
+            .toList();
+    for (String column : others) {
+      boolean mayBePrice = cpm == ABSENT && LIKE_PRICE.matcher(Schema.plain(column)).find();
+      if (mayBePrice || (name == ABSENT && LIKE_NAME.matcher(Schema.plain(column)).find())) {
+        throw new BadInput(
+            "the column %s may hold the %s; call it so, or remove it"
+                .formatted(BadInput.quote(column), mayBePrice ? "cpm" : "name"));
+      }
+    }
+    if (!others.isEmpty()) {
+      notes.accept("ignored the columns " + BadInput.quote(others));
+    }
+  }
+
+  private boolean isRead(int column) {
+    return column == segment || column == name || column == cpm;
+  }
+
+  private DetailCsv.Row row(List<String> cells) {
+    header.checkWidth(cells);
+    if (mayHaveShifted(cells)) {
+      throw new BadInput(
+          BadInput.quote(cells)
+              + " has a cell with no column's name; name it, or put quotes around a cell that contains the delimiter");
+    }
+    if (name != ABSENT && NO_NAME.matcher(cells.get(name)).matches()) {
+      throw new BadInput(
+          "the name %s looks like a marker for a missing value; empty the cell to clear the name"
+              .formatted(BadInput.quote(cells.get(name))));
+    }
+    var row =
+        new DetailCsv.Row(
+            text(cells.get(segment), "segment"),
+            name == ABSENT ? null : text(cells.get(name), "name"),
+            cpm == ABSENT ? null : prices.read(cells.get(cpm)));
+    Optional<String> fault = row.fault();
+    if (fault.isPresent()) {
+      throw new BadInput(fault.get());
+    }
+    return row;
+  }
+
+  /// A column that is ignored would hide the second half of `2,8` or `Autos, Luxury`.
+  private boolean mayHaveShifted(List<String> cells) {
+    int named = RowShape.filled(header.names());
+    return isRead(named - 1)
+        ? cells.size() > named && !cells.get(named).isBlank()
+        : cells.size() > header.names().size();
+  }
+
+  private byte[] text(String cell, String role) {
+    return apostrophes.read(SegmentSheet.decoded(cell, role)).getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,182 @@
+package reach.load.text;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import reach.load.input.BadInput;
+import reach.load.input.Format;
+import reach.load.input.ReadOptions;
+import reach.load.row.Ids;
+import reach.load.row.Schema;
+
+/// Text with a row for each segment, in the encodings and layouts that a load reads.
+final class SegmentSheet {
+  static final int ABSENT = -1;
+
+  /// Far more than a valid row takes.
+  private static final int LONGEST_ROW = 1 << 16;
+
+  private final InputStream rest;
+  private final byte[] start;
+  private long line = 1;
+
+  /// The line that names a column of segments.
+  record Header(char delimiter, int line, List<String> names) {
+    /// The one column with such a name, or [#ABSENT].
+    int column(Predicate<String> isNamed) {
+      List<String> found = names.stream().filter(isNamed).toList();
+      if (found.size() > 1) {
+        throw new BadInput(
+            "the columns %s have the same meaning; rename one".formatted(BadInput.quote(found)));
+      }
+      return found.isEmpty() ? ABSENT : names.indexOf(found.getFirst());
+    }
+
+    int segment() {
+      return column(Schema::namesOneSegment);
+    }
+
+    /// Refuses a row whose cells may have shifted.
+    void checkWidth(List<String> cells) {
+      if (cells.size() < RowShape.filled(names) || RowShape.filled(cells) > names.size()) {
+        throw new BadInput(
+            "the header has %d columns and this row has %d; put quotes around a cell that contains the delimiter"
+                .formatted(RowShape.filled(names), cells.size()));
+      }
+    }
+
+    private boolean isPadded() {
+      return names.stream().anyMatch(name -> !name.equals(Ids.unpadded(name)));
+    }
+
+    private boolean isRepeatedBy(List<String> cells) {
+      return cells.size() == names.size()
+          && IntStream.range(0, cells.size())
+              .allMatch(at -> cells.get(at).equalsIgnoreCase(Ids.unpadded(names.get(at))));
+    }
+  }
+
+  SegmentSheet(InputStream in) throws IOException {
+    rest = in;
+    start = in.readNBytes(TextHeader.SAMPLE_BYTES);
+  }
+
+  /// The line that was read last, for any failure.
+  long line() {
+    return line;
+  }
+
+  /// @param isComplete whether the names of a line are enough for a header
+  Optional<Header> header(Predicate<List<String>> isComplete) {
+    if (Format.of(start) != Format.TEXT && Format.of(start) != Format.EMPTY) {
+      throw new BadInput("it is a workbook, JSON or a packed file; save it as CSV");
+    }
+    Optional<Header> header =
+        TextHeader.DELIMITERS.stream()
+            .flatMap(this::headers)
+            .filter(each -> isComplete.test(each.names))
+            .min(Comparator.comparingInt(Header::line));
+    header.ifPresent(this::refuseRowsAbove);
+    return header;
+  }
+
+  private Stream<Header> headers(char delimiter) {
+    return TextHeader.rows(start, delimiter, new ReadOptions()).stream()
+        .limit(TextHeader.MOST_TITLE_LINES + 1)
+        .filter(row -> row.getFields().stream().anyMatch(Schema::namesOneSegment))
+        .map(row -> new Header(delimiter, (int) row.getStartingLineNumber(), row.getFields()));
+  }
+
+  /// Sorting or joining files can put rows above the header. A title is one cell, and above a
+  /// single column it must be unlike the segments.
+  private void refuseRowsAbove(Header header) {
+    List<CsvRecord> rows = TextHeader.rows(start, header.delimiter, new ReadOptions());
+    Predicate<CsvRecord> isInWords =
+        row -> TextHeader.TITLE.matcher(row.getField(0).strip()).matches();
+    boolean idsAreInWords =
+        rows.stream().filter(row -> row.getStartingLineNumber() > header.line).anyMatch(isInWords);
+    int named = RowShape.filled(header.names);
+    for (CsvRecord row : rows) {
+      line = row.getStartingLineNumber();
+      if (line == header.line) {
+        return;
+      }
+      boolean isTitle =
+          named == 1
+              ? isInWords.test(row) && !idsAreInWords
+              : row.getFieldCount() < named
+                  || RowShape.filled(row.getFields()) == 1
+                  || (isInWords.test(row) && !idsAreInWords);
+      if (!isTitle) {
+        throw new BadInput(
+            "%s looks like a row, but the header is below it, on line %d; put the header first"
+                .formatted(BadInput.quote(row.getFields()), header.line));
+      }
+    }
+  }
+
+  /// Gives the cells of each row below the header, but for empty rows and repeats of the header.
+  void readRows(Header header, Consumer<List<String>> sink) throws IOException {
+    boolean padded = header.isPadded();
+    read(
+        TextHeader.reader(header.delimiter, new ReadOptions()).trimWhitespacesAroundQuotes(padded),
+        header.line,
+        written -> {
+          List<String> cells = padded ? written.stream().map(Ids::unpadded).toList() : written;
+          if (!header.isRepeatedBy(cells)) {
+            sink.accept(cells);
+          }
+        });
+  }
+
+  /// Gives each line that is not blank, as it is written.
+  void readLines(Consumer<String> sink) throws IOException {
+    var unquoted = new ReadOptions();
+    unquoted.quotes = false;
+    read(TextHeader.reader('\0', unquoted), 0, cells -> sink.accept(String.join("\0", cells)));
+  }
+
+  /// Refuses what a decoder could not read.
+  static String decoded(String cell, String role) {
+    if (cell.indexOf('\uFFFD') >= 0) {
+      throw new BadInput("the " + role + " is not valid UTF-8; save the file as UTF-8");
+    }
+    return cell;
+  }
+
+  private void read(CsvReader.CsvReaderBuilder reader, int skipped, Consumer<List<String>> sink)
+      throws IOException {
+    var in = new SequenceInputStream(new ByteArrayInputStream(start), rest);
+    try (CsvReader<CsvRecord> rows =
+        reader.maxBufferSize(2 * LONGEST_ROW).build(TextHeader.handler(LONGEST_ROW), in)) {
+      rows.skipLines(Math.max(0, skipped - 1));
+      for (CsvRecord row : rows) {
+        line = row.getStartingLineNumber();
+        if (line > skipped && !TextHeader.isBlank(row.getFields())) {
+          sink.accept(withoutMark(row.getFields()));
+        }
+      }
+    } catch (CsvParseException e) {
+      line = ParseFailures.lineOf(e);
+      throw ParseFailures.explain(e, LONGEST_ROW, "");
+    }
+  }
+
+  /// Each of several joined files may start with a byte-order mark.
+  private static List<String> withoutMark(List<String> cells) {
+    return cells.getFirst().startsWith("\uFEFF")
+        ? Stream.concat(Stream.of(cells.getFirst().substring(1)), cells.stream().skip(1)).toList()
+        : cells;
+  }
+}

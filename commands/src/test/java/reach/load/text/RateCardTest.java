@@ -1,0 +1,99 @@
+package reach.load.text;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// In these cards, a tilde ends a line.
+class RateCardTest {
+  /// The rows as `segment>name>cpm`, or the first fault.
+  private static String read(byte[] card, @Nullable Boolean apostrophes) throws IOException {
+    List<String> rows = new ArrayList<>();
+    var bad =
+        RateCard.read(
+            new ByteArrayInputStream(card),
+            apostrophes,
+            _ -> {},
+            row ->
+                rows.add(
+                    String.join(
+                        ">",
+                        new String(row.segment(), UTF_8),
+                        new String(row.name(), UTF_8),
+                        row.cpm())));
+    return bad.isEmpty() ? String.join("~", rows) : bad.getFirst().detail();
+  }
+
+  private static String read(String card) throws IOException {
+    return read(card.replace('~', '\n').getBytes(UTF_8), null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "segment,name,cpm~a,Autos,2.8~,,~",
+        "segment,name,cpm,~a,Autos,2.8,~",
+        "Rates for 2027~~Segment ID,Segment Name,CPM ($)~a,Autos,2.8~",
+        "segment,name,cpm,notes~a,Autos,2.8,new~",
+        "sep=;~segment;name;cpm~a;Autos;2,80 €~",
+        "segment, name, cpm~a, Autos, 2.8~segment, name, cpm~",
+        "segment,name,cpm~a,Autos,2.8000~",
+        "segment,name,cpm~a,Autos,$2.80~",
+        "segment,name,cpm~a,Autos,.28E1~",
+        "segment,name,cpm~a,Autos,2.7999999999999998~"
+      })
+  void aCardAsToolsSaveItGivesTheCleanCardsRows(String card) throws IOException {
+    assertThat(read(card)).isEqualTo("a>Autos>2.8");
+  }
+
+  @Test
+  void utf16IsReadAndAnotherEncodingIsNamed() throws IOException {
+    String card = "segment\tname\tcpm\na\tCafé\t1\n";
+    assertThat(read(card.getBytes(UTF_16), null)).isEqualTo("a>Café>1");
+    assertThat(read(card.getBytes(ISO_8859_1), null)).contains("not valid UTF-8");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          segment,name,cpm~a,\\N,1                 @ missing value
+          segment,name,cpm~a,#N/A,1               @ missing value
+          segment,name,cpm~a,x,2.8005             @ three decimals
+          segment;name;cpm~a;x;1,000              @ decimals or thousands
+          segment,name,cpm~a,x,$1~b,x,€1          @ one currency
+          segment,name,cpm,~a,x,2,8               @ no column's name
+          segment,name,cpm,notes~a,x,2,8,         @ no column's name
+          segment,name,price~a,x,1                @ may hold the cpm
+          a,x,1~segment,name,cpm~b,x,1            @ header is below it
+          segment,name,cpm~a,'96 Olympics,1       @ --no-apostrophes
+          segment,name,cpm~a,'80s hits,1~'7,x,1   @ --no-apostrophes
+          """)
+  void aCardWithTwoReadingsIsRefusedWithItsCause(String card, String cause) throws IOException {
+    assertThat(read(card)).contains(cause);
+  }
+
+  @Test
+  void apostrophesAreJudgedByTheCellsAndNotByAColumnOfSizes() throws IOException {
+    assertThat(read("segment,name,cpm~'7101,'18-24,4")).isEqualTo("7101>18-24>4");
+    assertThat(read("Segment,Name,Size,CPM~a,'80s hits,1.2M,2")).isEqualTo("a>'80s hits>2");
+    assertThat(read("segment,size,name,cpm~a,3,'80s hits,2~b,3,''90s,2"))
+        .isEqualTo("a>80s hits>2~b>'90s>2");
+    byte[] card = "segment,name,cpm\na,'96 Olympics,1\n".getBytes(UTF_8);
+    assertThat(read(card, true)).isEqualTo("a>'96 Olympics>1");
+    assertThat(read(card, false)).isEqualTo("a>96 Olympics>1");
+  }
+}
