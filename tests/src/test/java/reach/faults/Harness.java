@@ -177,6 +177,11 @@ public final class Harness {
                   "Begins by replacing this many voters, with each kind of crash in turn.")
           int replaced,
       @Option(
+              names = "--late-raft",
+              defaultValue = "0",
+              description = "Ends by delivering old Raft messages across this many changes of voters.")
+          int lateRaft,
+      @Option(
               names = "--expiry",
               description = "Adds pairs that expire, and moves the nodes' dates.")
           boolean expiry)
@@ -220,6 +225,9 @@ public final class Harness {
                   load.startChanges();
                 }
                 nemesis.playFor(load.duration().minus(before), mishaps);
+                for (int i = 0; i < lateRaft; i++) {
+                  nemesis.deliverRaftLate();
+                }
               });
       load.record(
           cluster.http(),

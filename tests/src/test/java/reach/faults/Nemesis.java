@@ -130,6 +130,10 @@ final class Nemesis {
         () -> new VoterFaults(cluster, disks).replace(dice, twist));
   }
 
+  void deliverRaftLate() throws Exception {
+    play("LATE_RAFT", false, () -> new VoterFaults(cluster, disks).deliverLate(dice));
+  }
+
   private void play(String title, boolean unnoticeable, Injection injection) throws Exception {
     Thread.sleep(CALM);
     // A stream for each mishap, so that its draws do not depend on how earlier ones went.

@@ -1,5 +1,6 @@
 package reach.faults;
 
+import java.util.concurrent.locks.LockSupport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ final class Switchboard implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int BACKLOG = 1024;
   private static final int POLL_MILLIS = 20;
+  private static final Duration LINGER = Duration.ofSeconds(1);
 
   private record Link(String from, String to) {}
 
@@ -44,6 +46,8 @@ final class Switchboard implements AutoCloseable {
   private final Map<Link, Duration> delays = new ConcurrentHashMap<>();
   private final Set<Closeable> open = ConcurrentHashMap.newKeySet();
   private final Set<Socket> held = ConcurrentHashMap.newKeySet();
+  private final Set<Line> lines = ConcurrentHashMap.newKeySet();
+  private final Set<Line> stranded = ConcurrentHashMap.newKeySet();
 
   /// @param pids each node's current process
   Switchboard(Supplier<Map<String, Long>> pids) {
@@ -88,6 +92,16 @@ final class Switchboard implements AutoCloseable {
     from.forEach(sender -> to.forEach(node -> throttles.put(new Link(sender, node), shared)));
   }
 
+  /// Holds back the next bytes of each connection that is open to these ports, and hangs up on its
+  /// caller. They stay in flight, as in a dead machine's buffer, while new connections work.
+  void strand(Collection<Integer> ports) {
+    lines.stream().filter(line -> ports.contains(line.caller.getLocalPort())).forEach(stranded::add);
+  }
+
+  void deliverStranded() {
+    stranded.clear();
+  }
+
   /// @param deliver whether held bytes arrive late, or are lost with their connections
   void heal(boolean deliver) {
     if (!deliver) {
@@ -103,6 +117,7 @@ final class Switchboard implements AutoCloseable {
   public void close() {
     cut.clear();
     blocks.clear();
+    stranded.clear();
     open.forEach(this::shut);
   }
 
@@ -122,6 +137,7 @@ final class Switchboard implements AutoCloseable {
     private final String node;
     private final long openAtNanos = System.nanoTime();
     private volatile String callerName;
+    private volatile boolean wasStranded;
 
     Line(Socket caller, String node, boolean client) {
       this.caller = caller;
@@ -132,6 +148,7 @@ final class Switchboard implements AutoCloseable {
     void connect() {
       open.add(caller);
       open.add(callee);
+      lines.add(this);
       try {
         callee.connect(new InetSocketAddress(BEHIND, caller.getLocalPort()));
         caller.setTcpNoDelay(true);
@@ -150,6 +167,11 @@ final class Switchboard implements AutoCloseable {
         for (int n = from.getInputStream().read(buffer);
             n >= 0;
             n = from.getInputStream().read(buffer)) {
+          if (from.equals(caller) && stranded.contains(this)) {
+            wasStranded = true;
+            shut(caller);
+            awaitDelivery();
+          }
           while (isBlocked() || (!cut.isEmpty() && cut.contains(link(from)))) {
             held.add(to);
             Thread.sleep(POLL_MILLIS);
@@ -166,7 +188,18 @@ final class Switchboard implements AutoCloseable {
       } catch (IOException | InterruptedException e) {
         held.remove(to);
       } finally {
+        if (wasStranded) {
+          // The callee must get the bytes, and act on them before it sees the connection end.
+          awaitDelivery();
+          LockSupport.parkNanos(LINGER.toNanos());
+        }
         hangUp();
+      }
+    }
+
+    private void awaitDelivery() {
+      while (stranded.contains(this)) {
+        LockSupport.parkNanos(Duration.ofMillis(POLL_MILLIS).toNanos());
       }
     }
 
@@ -190,6 +223,7 @@ final class Switchboard implements AutoCloseable {
     }
 
     private void hangUp() {
+      lines.remove(this);
       shut(caller);
       shut(callee);
     }

@@ -1,5 +1,9 @@
 package reach.faults;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +13,10 @@ import reach.faults.Recorder.NoProgress;
 record VoterFaults(LocalCluster cluster, DiskFaults disks) {
   /// About as long as a replacement takes.
   private static final int WINDOW_MILLIS = 4_000;
+
+  private static final int STRAND_EVERY_MILLIS = 400;
+  private static final int MAX_ELECTIONS = 12;
+  private static final Duration ELECTION = Duration.ofSeconds(2);
 
   enum Twist {
     NONE,
@@ -22,6 +30,50 @@ record VoterFaults(LocalCluster cluster, DiskFaults disks) {
     boolean unnoticeable() {
       return this == NONE || this == OLD_IS_DEAD;
     }
+  }
+
+  /// Strands Raft's messages while a voter refills its disk, which takes a checkpoint once the log
+  /// has been purged. They arrive once two voters have been added and that one leads. It is then cut
+  /// off with just enough others for a majority of the earlier voters.
+  void deliverLate(Dice dice) throws Exception {
+    List<String> before = cluster.withRole("catalog");
+    String emptied = before.getLast();
+    var raftPorts = new ArrayList<>(cluster.nodePorts(List.of(emptied), true));
+    raftPorts.removeAll(cluster.nodePorts(List.of(emptied), false));
+    disks.replaceDisks(dice.victim(emptied));
+    try (var timer = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          timer.scheduleWithFixedDelay(
+              () -> cluster.network().strand(raftPorts), 0, STRAND_EVERY_MILLIS, TimeUnit.MILLISECONDS);
+      cluster.up();
+    }
+    List<String> added = cluster.others(before).subList(0, 2);
+    change("add", added);
+    for (int tries = 0; tries < MAX_ELECTIONS && !cluster.leader().equals(emptied); tries++) {
+      split(List.of(cluster.leader()), ELECTION);
+    }
+    cluster.network().deliverStranded();
+    Thread.sleep(ELECTION);
+    var majority = new ArrayList<>(added);
+    majority.addAll(before.subList(0, before.size() / 2));
+    split(majority, Duration.ofMillis(2 * WINDOW_MILLIS));
+    change("remove", added);
+  }
+
+  private void change(String how, List<String> nodes) throws Exception {
+    String url = cluster.urls().getFirst();
+    for (String node : nodes) {
+      cluster.command(url, "/v1/voters", Map.of(how, node));
+      cluster.awaitVoters(url);
+    }
+  }
+
+  private void split(List<String> side, Duration length) throws Exception {
+    cluster.network().cut(side, cluster.others(side));
+    cluster.network().cut(cluster.others(side), side);
+    Thread.sleep(length);
+    cluster.network().heal(true);
+    cluster.up();
   }
 
   void replace(Dice dice, Twist twist) throws Exception {
