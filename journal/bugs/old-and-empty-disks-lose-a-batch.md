@@ -21,4 +21,4 @@ No rule can serve in one and wait in the other. That argument needs all of a vot
 two log nodes do not vote but other nodes do not, an acknowledgement waits for one more sync.
 
 **Tests.** `RecoveryRulesTest`, `CommitMarkTest`, and `StrayDisksIT.votersOnCopiesOfTheirFilesWaitForTheNodeThatIsAway`.
-The case that remains is [a limit of six nodes](../founding.md#seven-nodes).
+The case of six nodes was [fixed later](six-nodes-lose-a-batch-on-images.md).

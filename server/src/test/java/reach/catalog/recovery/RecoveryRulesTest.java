@@ -281,14 +281,15 @@ final class RecoveryRulesTest {
   }
 
   @Test
-  void votersOnTheirOwnDisksGoOnWithoutTheOnlyOtherNode() {
-    assertThat(DiskMix.of(5, Disk.LATEST, Disk.AWAY).verdicts()).hasOnlyElementsOfType(Join.class);
+  void votersWaitForTheOnlyOtherNodeUntilItAnswersIfOnlyWithAnEmptyDisk() {
+    assertThat(DiskMix.of(5, Disk.LATEST, Disk.AWAY).verdicts()).containsOnly(new RecoveryRules.Await(List.of("n5")));
+    assertThat(DiskMix.of(5, Disk.LATEST, Disk.EMPTY).verdicts()).hasOnlyElementsOfType(Join.class);
   }
 
-  /// The limit of six nodes: the voters get the very answers of the test above.
+  /// The voters get the very answers of the test above.
   @Test
-  void votersOnImagesOfTheirMachinesCannotWaitForAnOnlyOtherNode() {
-    assertThat(new DiskMix(Collections.nCopies(5, Disk.OLD), Disk.AWAY).losesTheBatch()).isTrue();
+  void votersOnImagesOfTheirMachinesLoseNoBatchThatTheOnlyOtherNodeHas() {
+    assertThat(new DiskMix(Collections.nCopies(5, Disk.OLD), Disk.AWAY).losesTheBatch()).isFalse();
   }
 
   @Test

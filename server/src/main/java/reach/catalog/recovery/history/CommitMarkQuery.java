@@ -21,7 +21,7 @@ import reach.runtime.Timing;
 /// Each mark is synced on three log nodes, so answers from all log nodes but two include every
 /// mark. The other nodes get a few seconds to answer, since they too may have outlasted the voters'
 /// disks. But marks on voters' machines may be old with them, so the nodes that keep marks and do
-/// not vote must not all be silent, unless there is only one. And once a node that keeps marks has
+/// not vote must not all be silent. And once a node that keeps marks has
 /// forgotten its own, or a voter's has gone back, every node must answer.
 final class CommitMarkQuery implements CommitMarks {
   /// A [Request] in, a [Reply] out. Answered by every node, whatever its incarnation.
@@ -145,8 +145,8 @@ final class CommitMarkQuery implements CommitMarks {
     if (!silentLogs.isEmpty() && silentLogs.size() >= copies) {
       return silentLogs;
     }
-    List<Member> outside = CommitMarkService.outsideKeepers(members);
-    return outside.size() > 1 && silent.containsAll(outside) ? outside : List.of();
+    List<Member> outside = CommitMarkService.reliedOn(members, voters);
+    return silent.containsAll(outside) ? outside : List.of();
   }
 
   private List<Member> silent() {

@@ -121,12 +121,11 @@ final class CommitMarkService implements AutoCloseable {
     if (missing <= 0) {
       return;
     }
-    List<Member> keepers = outsideKeepers(active.get());
     List<Member> others =
-        keepers.stream()
+        reliedOn(active.get(), host.voters().all()).stream()
             .filter(node -> !synced.contains(node) && !hedger.isUnreachable(node))
             .toList();
-    if (keepers.size() < OUTSIDE_COPIES || others.isEmpty()) {
+    if (others.isEmpty()) {
       return;
     }
     Deadline brief = deadline.atMost(Timing.UPKEEP_PERIOD);
@@ -138,6 +137,13 @@ final class CommitMarkService implements AutoCloseable {
     } catch (Refusal _) {
       // The log nodes have the mark.
     }
+  }
+
+  /// The [#outsideKeepers], of which a new era waits for one. A lone voter does not depend on a lone
+  /// other node, since each of its restarts begins an era.
+  static List<Member> reliedOn(List<Member> members, List<Member> voters) {
+    List<Member> keepers = outsideKeepers(members);
+    return keepers.size() > 1 || voters.size() > 1 ? keepers : List.of();
   }
 
   /// The nodes that do not vote and are sent marks: the log nodes among them, and others if those
