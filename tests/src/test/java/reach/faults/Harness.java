@@ -179,7 +179,8 @@ public final class Harness {
       @Option(
               names = "--late-raft",
               defaultValue = "0",
-              description = "Ends by delivering old Raft messages across this many changes of voters.")
+              description =
+                  "Ends by delivering old Raft messages across this many changes of voters.")
           int lateRaft,
       @Option(
               names = "--expiry",

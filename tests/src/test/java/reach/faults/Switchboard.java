@@ -1,6 +1,5 @@
 package reach.faults;
 
-import java.util.concurrent.locks.LockSupport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +12,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /// Carries all traffic to the nodes, so that it can be cut without root.
@@ -95,7 +95,9 @@ final class Switchboard implements AutoCloseable {
   /// Holds back the next bytes of each connection that is open to these ports, and hangs up on its
   /// caller. They stay in flight, as in a dead machine's buffer, while new connections work.
   void strand(Collection<Integer> ports) {
-    lines.stream().filter(line -> ports.contains(line.caller.getLocalPort())).forEach(stranded::add);
+    lines.stream()
+        .filter(line -> ports.contains(line.caller.getLocalPort()))
+        .forEach(stranded::add);
   }
 
   void deliverStranded() {

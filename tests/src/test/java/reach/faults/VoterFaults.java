@@ -1,12 +1,12 @@
 package reach.faults;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executors;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import reach.faults.Recorder.NoProgress;
 
 /// Replaces the longest-serving voter, with a fault at a random moment of that.
@@ -33,8 +33,8 @@ record VoterFaults(LocalCluster cluster, DiskFaults disks) {
   }
 
   /// Strands Raft's messages while a voter refills its disk, which takes a checkpoint once the log
-  /// has been purged. They arrive once two voters have been added and that one leads. It is then cut
-  /// off with just enough others for a majority of the earlier voters.
+  /// has been purged. They arrive once two voters have been added and that one leads. It is then
+  /// cut off with just enough others for a majority of the earlier voters.
   void deliverLate(Dice dice) throws Exception {
     List<String> before = cluster.withRole("catalog");
     String emptied = before.getLast();
@@ -44,7 +44,10 @@ record VoterFaults(LocalCluster cluster, DiskFaults disks) {
     try (var timer = Executors.newSingleThreadScheduledExecutor()) {
       var _ =
           timer.scheduleWithFixedDelay(
-              () -> cluster.network().strand(raftPorts), 0, STRAND_EVERY_MILLIS, TimeUnit.MILLISECONDS);
+              () -> cluster.network().strand(raftPorts),
+              0,
+              STRAND_EVERY_MILLIS,
+              TimeUnit.MILLISECONDS);
       cluster.up();
     }
     List<String> added = cluster.others(before).subList(0, 2);

@@ -1,16 +1,18 @@
 package reach.manifest.machine;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static reach.base.Checks.invariant;
 
 import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectIterators;
 import it.unimi.dsi.fastutil.objects.ObjectOpenCustomHashSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +27,9 @@ import reach.wire.WireWriter;
 /// In a checkpoint it is a count, and for each key three 8-byte hashes, and then as varints how
 /// much its snapshot, its time and its mark exceed those of the key before, and its ending. Then
 /// comes the mark of the newest forgotten key. Releases before 0.6.0 wrote no marks or endings.
-/// Last is a count of figures, each as its key's two hashes and itself, in 8 bytes each. Releases
-/// before 0.7.0 wrote none.
+/// Last come a count and the [Figures].
 public final class KeyTable {
-  /// They take 58 MB of a checkpoint, which must fit in one message.
+  /// They take 58 MB of a checkpoint, of which a voter holds several copies at once.
   static final int MAX_KEYS = 2_000_000;
 
   /// Clients are promised an hour, and ten minutes when the table is full. They count from their
@@ -49,6 +50,16 @@ public final class KeyTable {
           Reason.TOO_LARGE,
           Reason.SNAPSHOT_EXPIRED,
           Reason.FUTURE_SNAPSHOT);
+
+  /// How a checkpoint holds the keys' figures.
+  enum Figures {
+    /// Before release 0.7.0.
+    NONE,
+    /// Each as its key's two hashes and itself, in 8 bytes each.
+    BY_NAME,
+    /// Each as two varints: how many keys before its own have none, and itself.
+    BY_PLACE
+  }
 
   /// When a request ended.
   ///
@@ -88,8 +99,9 @@ public final class KeyTable {
   private final List<ObjectOpenCustomHashSet<Entry>> byName =
       Stream.generate(() -> new ObjectOpenCustomHashSet<>(new ByName())).limit(TABLES).toList();
 
-  /// By name, for the few keys that have one; see [reach.manifest.Command.NoteFigure].
-  private final TreeMap<UUID, Long> figures = new TreeMap<>();
+  /// In tables as [#byName] is; see [reach.manifest.Command.NoteFigure]. Every key may have one.
+  private final List<Object2LongOpenHashMap<Entry>> figures =
+      Stream.generate(Object2LongOpenHashMap<Entry>::new).limit(TABLES).toList();
 
   private long forgottenThrough;
 
@@ -160,9 +172,13 @@ public final class KeyTable {
   /// Returns the key's first figure. One that is not remembered keeps none.
   long note(IdempotencyKey key, long figure) {
     Entry first = find(key);
-    return first == null || first.digest() != key.digest()
-        ? figure
-        : figures.computeIfAbsent(key.name(), _ -> figure);
+    return first == null || first.digest() != key.digest() ? figure : note(first, figure);
+  }
+
+  private long note(Entry entry, long figure) {
+    var table = figures.get(tableIndex(entry.high()));
+    table.putIfAbsent(entry, figure);
+    return table.getLong(entry);
   }
 
   private void add(Entry entry) {
@@ -182,29 +198,42 @@ public final class KeyTable {
   private void removeOldest() {
     Entry oldest = entries.removeFirst();
     tableOf(oldest.high()).remove(oldest);
-    figures.remove(new UUID(oldest.high(), oldest.low()));
+    figures.get(tableIndex(oldest.high())).removeLong(oldest);
     forgottenThrough = oldest.mark();
   }
 
   private ObjectOpenCustomHashSet<Entry> tableOf(long high) {
-    return byName.get(Math.floorMod(high, TABLES));
+    return byName.get(tableIndex(high));
+  }
+
+  private static int tableIndex(long high) {
+    return Math.floorMod(high, TABLES);
   }
 
   /// Returns what writes the keys as they are now, whatever changes meanwhile.
-  Consumer<WireWriter> capture() {
+  Consumer<WireWriter> capture(Figures form) {
     var copy = new ArrayList<>(entries);
     long forgotten = forgottenThrough;
-    var noted = new TreeMap<>(figures);
+    var noted = figures.stream().map(Object2LongOpenHashMap::clone).toList();
     return out -> {
       write(copy, out);
       out.writeVarint(forgotten);
-      out.writeVarint(noted.size());
-      noted.forEach(
-          (name, figure) -> {
-            out.writeLong(name.getMostSignificantBits());
-            out.writeLong(name.getLeastSignificantBits());
-            out.writeLong(figure);
-          });
+      out.writeVarint(noted.stream().mapToInt(Object2LongOpenHashMap::size).sum());
+      int skipped = 0;
+      for (Entry entry : copy) {
+        var table = noted.get(tableIndex(entry.high()));
+        if (!table.containsKey(entry)) {
+          skipped++;
+        } else if (form == Figures.BY_PLACE) {
+          out.writeVarint(skipped);
+          out.writeVarint(table.getLong(entry));
+          skipped = 0;
+        } else {
+          out.writeLong(entry.high());
+          out.writeLong(entry.low());
+          out.writeLong(table.getLong(entry));
+        }
+      }
     };
   }
 
@@ -228,8 +257,7 @@ public final class KeyTable {
   }
 
   /// @param hasEndings false for what releases before 0.6.0 wrote
-  /// @param hasFigures false for what releases before 0.7.0 wrote
-  static KeyTable read(WireReader in, boolean hasEndings, boolean hasFigures) {
+  static KeyTable read(WireReader in, boolean hasEndings, Figures form) {
     var table = new KeyTable();
     int count = in.readCount(MIN_WIRE_BYTES);
     table.byName.forEach(part -> part.ensureCapacity(count / TABLES));
@@ -245,8 +273,15 @@ public final class KeyTable {
       table.add(new Entry(key, new Moment(snapshot, timeMillis, mark), ending));
     }
     table.forgottenThrough = hasEndings ? in.readVarint() : 0;
-    for (int left = hasFigures ? in.readCount(3 * Long.BYTES) : 0; left > 0; left--) {
-      table.figures.put(new UUID(in.readLong(), in.readLong()), in.readLong());
+    Iterator<Entry> inOrder = table.entries.iterator();
+    for (int left = form == Figures.NONE ? 0 : in.readCount(2); left > 0; left--) {
+      if (form == Figures.BY_PLACE) {
+        ObjectIterators.asObjectIterator(inOrder).skip(Math.toIntExact(in.readVarint()));
+        long _ = table.note(inOrder.next(), in.readVarint());
+      } else {
+        Entry named = table.find(new IdempotencyKey(in.readLong(), in.readLong(), 0));
+        long _ = table.note(requireNonNull(named), in.readLong());
+      }
     }
     return table;
   }

@@ -16,6 +16,7 @@ import reach.manifest.Expiry;
 import reach.manifest.History;
 import reach.manifest.View;
 import reach.wire.Checksum;
+import reach.wire.FormatLevel;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
@@ -27,8 +28,10 @@ import reach.wire.WireWriter;
 ///
 /// Version 1, which release 0.3.0 wrote, lacks the request tables. Version 2, of 0.4.0 and 0.5.0,
 /// lacks the fences, the digests' cases and the keys' endings. Version 3, of 0.6.0, lacks the settings of digests and the keys' figures.
+/// Version 4, of format level 7, takes 24 bytes for a figure.
 record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
+  private static final int VERSION_WITH_NAMED_FIGURES = 4;
   private static final int VERSION_WITHOUT_FENCES = 2;
   private static final int VERSION_WITHOUT_REQUESTS = 1;
 
@@ -58,16 +61,19 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
 
   /// Returns what encodes the log and the tables as they are now, whatever changes meanwhile.
   Supplier<byte[]> capture() {
-    Consumer<WireWriter> tables = log.capture().andThen(requests.capture());
+    int version =
+        fields.view().level() >= FormatLevel.SECOND ? VERSION : VERSION_WITH_NAMED_FIGURES;
+    Consumer<WireWriter> tables =
+        log.capture().andThen(requests.capture(figuresIn(version, fields)));
     return () -> {
       var body = new WireWriter();
       body.writeBytes(Json.write(fields));
       tables.accept(body);
       byte[] bytes = body.toBytes();
       var out = new WireWriter(bytes.length + 32);
-      out.writeVarint(VERSION);
+      out.writeVarint(version);
       out.writeBytes(bytes);
-      out.writeInt(checksum(bytes, VERSION));
+      out.writeInt(checksum(bytes, version));
       return out.toBytes();
     };
   }
@@ -91,7 +97,18 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
             body, Objects.requireNonNullElse(fields.numbering(), BlockLog.Numbering.PLAIN)),
         version == VERSION_WITHOUT_REQUESTS
             ? new RequestTables()
-            : RequestTables.read(body, version > VERSION_WITHOUT_FENCES, fields.digests()));
+            : RequestTables.read(
+                body,
+                version > VERSION_WITHOUT_FENCES,
+                figuresIn(version, fields),
+                fields.digests()));
+  }
+
+  private static KeyTable.Figures figuresIn(int version, Fields fields) {
+    if (version > VERSION_WITH_NAMED_FIGURES) {
+      return KeyTable.Figures.BY_PLACE;
+    }
+    return fields.digests() == null ? KeyTable.Figures.NONE : KeyTable.Figures.BY_NAME;
   }
 
   private static int checksum(byte[] body, int version) {

@@ -198,21 +198,24 @@ record RequestTables(
   }
 
   /// Returns what writes the tables as they are now, whatever changes meanwhile.
-  Consumer<WireWriter> capture() {
+  Consumer<WireWriter> capture(KeyTable.Figures figures) {
     var others = new WireWriter();
     loads.write(others);
     erasures.write(others);
     fences.write(others);
     cases.write(others);
-    return keys.capture().andThen(out -> out.writeRaw(others.toBytes()));
+    return keys.capture(figures).andThen(out -> out.writeRaw(others.toBytes()));
   }
 
   /// @param hasFences false for what releases before 0.6.0 wrote
   /// @param digests from the checkpoint's fields, where releases before 0.7.0 wrote none
   static RequestTables read(
-      WireReader in, boolean hasFences, DigestTable.@Nullable Stored digests) {
+      WireReader in,
+      boolean hasFences,
+      KeyTable.Figures figures,
+      DigestTable.@Nullable Stored digests) {
     return new RequestTables(
-        KeyTable.read(in, hasFences, digests != null),
+        KeyTable.read(in, hasFences, figures),
         LoadTable.read(in),
         ErasureTable.read(in),
         hasFences ? FenceTable.read(in) : new FenceTable(),

@@ -282,7 +282,8 @@ final class RecoveryRulesTest {
 
   @Test
   void votersWaitForTheOnlyOtherNodeUntilItAnswersIfOnlyWithAnEmptyDisk() {
-    assertThat(DiskMix.of(5, Disk.LATEST, Disk.AWAY).verdicts()).containsOnly(new RecoveryRules.Await(List.of("n5")));
+    assertThat(DiskMix.of(5, Disk.LATEST, Disk.AWAY).verdicts())
+        .containsOnly(new RecoveryRules.Await(List.of("n5")));
     assertThat(DiskMix.of(5, Disk.LATEST, Disk.EMPTY).verdicts()).hasOnlyElementsOfType(Join.class);
   }
 

@@ -25,6 +25,8 @@ import reach.manifest.Outcome;
 import reach.manifest.Verdict;
 import reach.runtime.Versioned;
 import reach.sketch.Household;
+import reach.wire.WireReader;
+import reach.wire.WireWriter;
 
 /// Keys, loads and erasures, as the catalog judges them. Every command meets a machine that has
 /// just been restored from a checkpoint.
@@ -138,6 +140,30 @@ class RequestsTest {
     assertThat(keys.judge(first, 1, KeyTable.LEAST_MILLIS)).isEqualTo(Verdict.NEW);
     assertThat(keys.judge(new IdempotencyKey(0, 1, 0), 1, KeyTable.LEAST_MILLIS))
         .isEqualTo(Verdict.replay(2));
+  }
+
+  @Test
+  void figuresOutlastACheckpointInEitherFormAndAddLittleToTheNewer() {
+    var keys = new KeyTable();
+    var all =
+        LongStream.range(0, 1_000).mapToObj(name -> new IdempotencyKey(name, name, 0)).toList();
+    all.forEach(key -> keys.add(key, new KeyTable.Moment(key.low() + 1, 0, 0)));
+    int bare = written(keys, KeyTable.Figures.BY_PLACE).length;
+    all.stream().filter(key -> key.low() % 10 < 8).forEach(key -> keys.note(key, key.low() - 1));
+
+    assertThat(written(keys, KeyTable.Figures.BY_PLACE)).hasSizeLessThan(bare * 11 / 10);
+    for (var form : List.of(KeyTable.Figures.BY_NAME, KeyTable.Figures.BY_PLACE)) {
+      KeyTable read = KeyTable.read(new WireReader(written(keys, form)), true, form);
+      for (IdempotencyKey key : all) {
+        assertThat(read.note(key, -7)).isEqualTo(key.low() % 10 < 8 ? key.low() - 1 : -7);
+      }
+    }
+  }
+
+  private static byte[] written(KeyTable keys, KeyTable.Figures form) {
+    var out = new WireWriter();
+    keys.capture(form).accept(out);
+    return out.toBytes();
   }
 
   @Test

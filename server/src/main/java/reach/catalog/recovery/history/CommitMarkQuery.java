@@ -21,8 +21,8 @@ import reach.runtime.Timing;
 /// Each mark is synced on three log nodes, so answers from all log nodes but two include every
 /// mark. The other nodes get a few seconds to answer, since they too may have outlasted the voters'
 /// disks. But marks on voters' machines may be old with them, so the nodes that keep marks and do
-/// not vote must not all be silent. And once a node that keeps marks has
-/// forgotten its own, or a voter's has gone back, every node must answer.
+/// not vote must not all be silent. And once a node that keeps marks has forgotten its own, or a
+/// voter's has gone back, every node must answer.
 final class CommitMarkQuery implements CommitMarks {
   /// A [Request] in, a [Reply] out. Answered by every node, whatever its incarnation.
   static final String METHOD = "history.read-mark";

@@ -139,8 +139,8 @@ final class CommitMarkService implements AutoCloseable {
     }
   }
 
-  /// The [#outsideKeepers], of which a new era waits for one. A lone voter does not depend on a lone
-  /// other node, since each of its restarts begins an era.
+  /// The [#outsideKeepers], of which a new era waits for one. A lone voter does not depend on a
+  /// lone other node, since each of its restarts begins an era.
   static List<Member> reliedOn(List<Member> members, List<Member> voters) {
     List<Member> keepers = outsideKeepers(members);
     return keepers.size() > 1 || voters.size() > 1 ? keepers : List.of();
