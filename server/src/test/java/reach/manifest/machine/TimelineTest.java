@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Json;
 import reach.manifest.ManifestReader.ActiveSpec;
 import reach.sketch.SketchSpec;
@@ -40,5 +41,15 @@ class TimelineTest {
     }
     assertThat(timeline.specs()).hasSize(2 * Timeline.MAX_SPECS);
     assertThat(timeline.tick(60_001, 2_010, 60).horizon()).isEqualTo(11);
+  }
+
+  @Test
+  @ExpectedToFail("A roll-back is always taken, and the catalog keeps only 2,000 specs")
+  void aSnapshotCanBePinnedForItsWholePeriodHoweverManyRolloutsFollow() {
+    Timeline timeline = new Timeline(0, 1, List.of(), List.of(spec(1, 1))).tick(1, 1, 60);
+    for (int number = 2; number <= 2_010; number++) {
+      timeline = timeline.with(spec(number, 1 + number % 2), true);
+    }
+    assertThat(timeline.horizon()).isEqualTo(1);
   }
 }
