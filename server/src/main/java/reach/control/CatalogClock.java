@@ -13,9 +13,9 @@ import reach.runtime.Timing;
 /// and a step is capped, so a jump cannot expire a pin or end a block's commit window much too
 /// early.
 final class CatalogClock {
-  private static final Duration RECENT = Duration.ofSeconds(3);
+  static final Duration RECENT = Duration.ofSeconds(3);
 
-  private record Seen(long snapshot, Deadline recentUntil) {}
+  private record Seen(long snapshot, long atNanos) {}
 
   private final Host host;
   private final ManifestClient manifest;
@@ -36,13 +36,22 @@ final class CatalogClock {
     Progress progress = manifest.submit(tick, deadline).progress();
     seenMillis = progress.timeMillis();
     seenAtNanos = host.scheduler().clock().nanos();
-    seen.removeIf(old -> old.recentUntil().passed());
-    seen.add(new Seen(progress.snapshot(), host.scheduler().after(RECENT)));
+    seen.removeIf(old -> seenAtNanos - old.atNanos() >= ReplicaLag.LIMIT.toNanos());
+    seen.add(new Seen(progress.snapshot(), seenAtNanos));
     return progress;
   }
 
   /// The oldest snapshot that a tick of the last few seconds saw.
   long recentSnapshot() {
+    return seen.stream()
+        .filter(each -> seenAtNanos - each.atNanos() < RECENT.toNanos())
+        .findFirst()
+        .orElseThrow()
+        .snapshot();
+  }
+
+  /// The oldest that a tick saw within the lag that `/readyz` allows.
+  long oldestUsableSnapshot() {
     return seen.element().snapshot();
   }
 }

@@ -23,9 +23,6 @@ import reach.shard.ShardReport;
 /// The log cannot be truncated while an incoming node has no copy. So a move starts only towards a
 /// node with room, and is cancelled as soon as it cannot finish or is no longer needed.
 final class GroupMoves {
-  /// A target must have room for a tenth more than the group takes, as it grows during the copy.
-  private static final int GROWTH_DIVISOR = 10;
-
   /// A wave costs a second or more of heartbeats and checks, however little it copies. So it gives
   /// a target up to this many groups, as long as they are together a few seconds' copying.
   private static final int WAVE_GROUPS = 16;
@@ -60,6 +57,7 @@ final class GroupMoves {
     targets =
         layout.ring(Role.SHARD).stream()
             .filter(node -> observation.hasWorkingShardDisk(node.name()))
+            .filter(node -> !lag.lagging().contains(node.name()))
             .toList();
     observation.groups().forEach(group -> count(group, layout.placement(group), 1));
   }
@@ -168,12 +166,13 @@ final class GroupMoves {
   private boolean cannotKeep(String node, int group) {
     return gone.contains(node)
         || observation.isOutOfHeap(node)
+        || observation.cannotCopy(node, group)
         || (observation.lacksRoom(node, group)
             && !observation.deletableGroups(node).contains(group));
   }
 
   private boolean mustLeave(String node, int group) {
-    return cannotKeep(node, group) || layout.isDraining(node) || lag.failed().contains(node);
+    return cannotKeep(node, group) || layout.isDraining(node) || lag.lagging().contains(node);
   }
 
   private boolean isOnProbation(Member node) {
@@ -188,7 +187,7 @@ final class GroupMoves {
     }
     // The loads already count this move as done, which narrows the gap by two.
     int gap = loadOf(outgoing) - loadOf(moving.incoming()) + 2;
-    return observation.hasCaughtUp(outgoing, group) && !improves(moving, gap);
+    return observation.keepsPace(outgoing, group) && !improves(moving, gap);
   }
 
   /// Among the nodes with room, prefers one that is not on probation, then another failure domain,
@@ -196,8 +195,7 @@ final class GroupMoves {
   private Optional<Member> bestTarget(
       int group, @Nullable String outgoing, Predicate<String> hasHeap) {
     List<String> holders = layout.placement(group).holders();
-    long bytes = observation.bytesOf(group);
-    long needed = bytes + bytes / GROWTH_DIVISOR;
+    long needed = observation.roomFor(group);
     List<String> staying = without(holders, outgoing);
     var partners = new HashSet<String>();
     for (Placement other : layout.view().placements()) {
@@ -207,7 +205,7 @@ final class GroupMoves {
     }
     return targets.stream()
         .filter(node -> !holders.contains(node.name()) && roomOn(node.name()) >= needed)
-        .filter(node -> hasHeap.test(node.name()))
+        .filter(node -> hasHeap.test(node.name()) && !observation.cannotCopy(node.name(), group))
         .min(
             Comparator.comparing(this::isOnProbation)
                 .thenComparing(node -> layout.sharesDomain(node, staying))
@@ -274,7 +272,7 @@ final class GroupMoves {
   private boolean isSettled(int group) {
     Placement placement = layout.placement(group);
     return placement.incoming() == null
-        && placement.holders().stream().allMatch(node -> observation.hasCaughtUp(node, group));
+        && placement.holders().stream().allMatch(node -> observation.keepsPace(node, group));
   }
 
   private void move(int group, Placement next) {

@@ -1,11 +1,13 @@
 package reach.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reach.log.LogNode;
 import reach.manifest.Bulletin;
 import reach.shard.ShardReport;
 import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 
 /// The leader's call to a node. Because the leader asks, it knows how fresh each answer is.
 ///
@@ -31,6 +33,8 @@ record Heartbeat(
   /// @param process differs after each start, while a boot number changes for other reasons too
   /// @param otherRolesReady whether its catalog and gateway, if it has them, are ready
   /// @param solver the version of its build's solver
+  /// @param diskFull true if its gateway has no room on the disk; otherwise absent, as below level
+  ///   8
   record Report(
       long boot,
       long process,
@@ -39,7 +43,8 @@ record Heartbeat(
       @Nullable ShardReport shard,
       Purging.Findings marks,
       String version,
-      int solver) {
+      int solver,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean diskFull) {
     /// With this build's solver.
     Report(
         long boot,
@@ -49,7 +54,22 @@ record Heartbeat(
         @Nullable ShardReport shard,
         Purging.Findings marks,
         String version) {
-      this(boot, process, otherRolesReady, log, shard, marks, version, SketchSpec.SOLVER_VERSION);
+      this(
+          boot,
+          process,
+          otherRolesReady,
+          log,
+          shard,
+          marks,
+          version,
+          SketchSpec.SOLVER_VERSION,
+          null);
+    }
+
+    Report withFullDisk() {
+      return FormatLevel.current() >= FormatLevel.SECOND
+          ? new Report(boot, process, otherRolesReady, log, shard, marks, version, solver, true)
+          : this;
     }
   }
 }

@@ -8,16 +8,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.manifest.Layout;
 import reach.shard.ShardReport.Claim;
 
 /// Finds the shard nodes that answer the leader and still keep the log from being truncated: the
 /// slow, the crash-looping, and those that are cut off from the log.
 ///
 /// A replica is compared only with the foremost copy of its own group, so a cluster that is slow
-/// everywhere has no stragglers. One that is being opened, copied or verified is left to finish.
+/// everywhere has no stragglers. One that is being opened, copied or verified is left to finish,
+/// unless its node says that it gets nowhere.
 final class LagDetector {
   private static final long APPLY_SLACK_MILLIS = 2_000;
 
@@ -34,27 +38,47 @@ final class LagDetector {
   private static final int MAX_DOUBLINGS = 7;
 
   /// @param failed the nodes whose groups should move
-  /// @param onProbation those, and the nodes that failed lately
-  record Verdict(Set<String> failed, Set<String> onProbation) {
-    static final Verdict NONE = new Verdict(Set.of(), Set.of());
+  /// @param lagging those, and the nodes that keep their groups only because too many have failed
+  /// @param notCopying the nodes that lately could not copy a group
+  /// @param onProbation all of those, and the nodes that lagged lately
+  record Verdict(
+      Set<String> failed, Set<String> lagging, Set<String> notCopying, Set<String> onProbation) {
+    static final Verdict NONE = new Verdict(Set.of(), Set.of(), Set.of(), Set.of());
 
     List<String> warnings() {
       return onProbation.stream().sorted().map(this::warning).toList();
     }
 
     private String warning(String node) {
-      return failed.contains(node)
-          ? "%s does not keep up with the log: it is slow, keeps restarting or cannot reach the log nodes. Its groups move to nodes that have room."
-              .formatted(node)
-          : "%s lately failed to keep up with the log. For now it gets only groups that no other node can take."
-              .formatted(node);
+      if (lagging.contains(node)) {
+        return "%s does not keep up with the log: it is slow, keeps restarting or cannot reach the log nodes. %s"
+            .formatted(
+                node,
+                failed.contains(node)
+                    ? "Its groups move to nodes that have room."
+                    : "Its groups stay for now, since a third of the shard nodes are emptied already.");
+      }
+      return "%s lately %s. For now it gets only groups that no other node can take."
+          .formatted(
+              node,
+              notCopying.contains(node)
+                  ? "could not copy a group: check that it can reach the other shard nodes and the voters"
+                  : "failed to keep up with the log");
     }
   }
 
   private final Duration dead;
   private final SnapshotAges ages;
   private final Map<String, Long> processes = new HashMap<>();
-  private final Set<String> failed = new TreeSet<>();
+  private final Set<String> lagging = new TreeSet<>();
+  private final Set<String> notCopying = new TreeSet<>();
+
+  /// The nodes that are losing their groups for lag, or have lost them.
+  private final Set<String> emptied = new TreeSet<>();
+
+  /// Those that lagged or could not copy in the last round.
+  private Set<String> troubled = Set.of();
+
   private final Map<String, Integer> failures = new HashMap<>();
   private final Map<String, Long> probationEndsMillis = new TreeMap<>();
   private Map<ReplicaId, Straggler> stragglers = new HashMap<>();
@@ -134,29 +158,56 @@ final class LagDetector {
     return peers.stream().mapToLong(position).max().orElseThrow();
   }
 
-  /// A node that has failed stays so until each of its replicas is level, or has moved.
+  /// A node lags until each of its replicas is level, or has moved.
   private Verdict judge(Observation observation) {
     long now = observation.progress().timeMillis();
-    failed.retainAll(stragglers.keySet().stream().map(ReplicaId::node).toList());
-    int most = Math.ceilDiv(observation.layout().ring(Role.SHARD).size(), FAILED_DIVISOR);
-    for (String node : newlyFailed(now).limit(Math.max(0, most - failed.size())).toList()) {
-      failed.add(node);
-      failures.merge(node, 1, Integer::sum);
-    }
-    for (String node : failed) {
-      int doublings = Math.min(failures.getOrDefault(node, 1) - 1, MAX_DOUBLINGS);
+    lagging.retainAll(nodesWith(_ -> true));
+    lagging.addAll(nodesWith(each -> each.getValue().hasFailed(now)));
+    Set<String> stalled =
+        nodesWith(each -> observation.cannotCopy(each.getKey().node(), each.getKey().group()));
+    var nowTroubled = new TreeSet<>(lagging);
+    nowTroubled.addAll(stalled);
+    for (String node : nowTroubled) {
+      int count = failures.merge(node, troubled.contains(node) ? 0 : 1, Integer::sum);
+      int doublings = Math.min(count - 1, MAX_DOUBLINGS);
       probationEndsMillis.put(node, now + ((PROBATION_FACTOR * dead.toMillis()) << doublings));
     }
+    troubled = nowTroubled;
     probationEndsMillis.values().removeIf(end -> end < now);
-    return new Verdict(Set.copyOf(failed), Set.copyOf(probationEndsMillis.keySet()));
+    notCopying.addAll(stalled);
+    notCopying.retainAll(probationEndsMillis.keySet());
+    return new Verdict(
+        toEmpty(observation.layout()),
+        Set.copyOf(lagging),
+        Set.copyOf(notCopying),
+        Set.copyOf(probationEndsMillis.keySet()));
   }
 
-  private Stream<String> newlyFailed(long nowMillis) {
+  /// A node that has been emptied counts against the limit until it may have groups again.
+  private Set<String> toEmpty(Layout layout) {
+    List<String> ring = layout.ring(Role.SHARD).stream().map(Member::name).toList();
+    emptied.removeIf(
+        node ->
+            !ring.contains(node)
+                || !probationEndsMillis.containsKey(node)
+                || (!lagging.contains(node) && holdsGroups(layout, node)));
+    int most = Math.ceilDiv(ring.size(), FAILED_DIVISOR);
+    for (String node : lagging) {
+      if (emptied.size() < most && holdsGroups(layout, node)) {
+        emptied.add(node);
+      }
+    }
+    return lagging.stream().filter(emptied::contains).collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static boolean holdsGroups(Layout layout, String node) {
+    return layout.view().placements().stream().anyMatch(each -> each.holders().contains(node));
+  }
+
+  private Set<String> nodesWith(Predicate<Map.Entry<ReplicaId, Straggler>> trouble) {
     return stragglers.entrySet().stream()
-        .filter(each -> each.getValue().hasFailed(nowMillis))
+        .filter(trouble)
         .map(each -> each.getKey().node())
-        .filter(node -> !failed.contains(node))
-        .distinct()
-        .sorted();
+        .collect(Collectors.toSet());
   }
 }

@@ -4,9 +4,11 @@ import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import reach.base.Deadline;
+import reach.cluster.Member;
+import reach.cluster.Role;
 import reach.log.LogNode;
 import reach.manifest.client.BootNumber;
 import reach.manifest.client.LeaderRelay;
@@ -27,7 +29,7 @@ public final class NodeAgent implements AutoCloseable {
 
   private final Host host;
   private final ManifestClient manifest;
-  private final BooleanSupplier otherRolesReady;
+  private final OtherRoles otherRoles;
   private final BootNumber boot;
   private final Optional<LogNode> log;
   private final Optional<ShardNode> shards;
@@ -35,6 +37,7 @@ public final class NodeAgent implements AutoCloseable {
   private final Loop booting;
   private final ReplicaLag lag = new ReplicaLag();
   private volatile long bootInManifest;
+  private volatile Optional<Deadline> nextCallDue = Optional.empty();
   private volatile Heartbeat.Totals totals = Heartbeat.Totals.NONE;
 
   private NodeAgent(
@@ -43,28 +46,26 @@ public final class NodeAgent implements AutoCloseable {
       BootNumber boot,
       Optional<LogNode> log,
       Optional<ShardNode> shards,
-      BooleanSupplier otherRolesReady) {
+      OtherRoles otherRoles) {
     this.host = host;
     this.manifest = manifest;
     this.boot = boot;
     this.log = log;
     this.shards = shards;
-    this.otherRolesReady = otherRolesReady;
+    this.otherRoles = otherRoles;
     relay = LeaderRelay.serve(host, manifest);
     booting = Loop.onEveryNode(host, "boot");
   }
 
   /// Starts without waiting for any other node.
-  ///
-  /// @param otherRolesReady whether the node's catalog and gateway are ready; it must not block
   public static NodeAgent start(
       Host host,
       ManifestClient manifest,
       BootNumber boot,
       Optional<LogNode> log,
       Optional<ShardNode> shards,
-      BooleanSupplier otherRolesReady) {
-    var agent = new NodeAgent(host, manifest, boot, log, shards, otherRolesReady);
+      OtherRoles otherRoles) {
+    var agent = new NodeAgent(host, manifest, boot, log, shards, otherRoles);
     agent.booting.start(agent::keepCurrent);
     host.serve(Heartbeat.METHOD, Heartbeat.class, agent::answer);
     agent.export(
@@ -122,6 +123,7 @@ public final class NodeAgent implements AutoCloseable {
       booting.wake();
     }
     bootInManifest = heartbeat.boot();
+    nextCallDue = Optional.of(host.scheduler().after(manifest.longestSilence()));
     totals = heartbeat.totals();
     shards.ifPresent(node -> node.allowDeleting(heartbeat.deletableGroups()));
     shards.ifPresent(node -> node.noteLostBlocks(heartbeat.lostThrough()));
@@ -129,28 +131,44 @@ public final class NodeAgent implements AutoCloseable {
     if (replicas != null) {
       var _ = hasCaughtUp(replicas);
     }
-    return new Heartbeat.Report(
-        boot.get(),
-        boot.process(),
-        otherRolesReady.getAsBoolean(),
-        log.map(LogNode::report).orElse(null),
-        replicas,
-        new Purging.Findings(
-            shards.map(ShardNode::cleanThrough).orElse(Long.MAX_VALUE),
-            log.map(LogNode::oldestBlockMillis).orElse(Long.MAX_VALUE)),
-        VERSION);
+    var report =
+        new Heartbeat.Report(
+            boot.get(),
+            boot.process(),
+            otherRoles.ready(),
+            log.map(LogNode::report).orElse(null),
+            replicas,
+            new Purging.Findings(
+                shards.map(ShardNode::cleanThrough).orElse(Long.MAX_VALUE),
+                log.map(LogNode::oldestBlockMillis).orElse(Long.MAX_VALUE)),
+            VERSION);
+    return otherRoles.diskIsFull() ? report.withFullDisk() : report;
   }
 
   /// Whether this node has joined, and has a verified, current copy of all that is placed on it.
   public boolean ready() {
     return boot.get() > 0
+        && !isOutOfReach()
         && !hasFailingDisk()
         && log.map(LogNode::report).stream().allMatch(r -> r.auditedEpoch() > 0 && r.missing() == 0)
         && shards.map(ShardNode::report).stream().allMatch(this::hasCaughtUp);
   }
 
+  /// Whether others need to call this node, and the leader's calls do not arrive. That its own
+  /// calls are answered shows nothing, as while its name does not resolve yet.
+  ///
+  /// A gateway serves its clients without being called. So it waits only for the first call, and
+  /// only if it has other roles.
+  public boolean isOutOfReach() {
+    Member self = host.config().self();
+    return self.has(Role.GATEWAY)
+        ? self.roles().size() > 1 && nextCallDue.isEmpty()
+        : nextCallDue.map(Deadline::passed).orElse(true);
+  }
+
   public boolean hasFailingDisk() {
-    return log.map(LogNode::report).filter(LogNode.Report::diskFailing).isPresent()
+    return otherRoles.diskIsFull()
+        || log.map(LogNode::report).filter(LogNode.Report::diskFailing).isPresent()
         || shards.map(ShardNode::report).filter(ShardReport::diskFailing).isPresent();
   }
 

@@ -25,7 +25,8 @@ record Observation(
     ManifestMachine.State manifest,
     Map<String, Heartbeat.Report> answers,
     long recentSnapshot,
-    long lostThrough) {
+    long lostThrough,
+    Pace.Marks pace) {
 
   Observation(
       ManifestMachine.State manifest, Map<String, Heartbeat.Report> answers, long recentSnapshot) {
@@ -33,7 +34,12 @@ record Observation(
         manifest,
         answers,
         recentSnapshot,
-        new Observation(manifest, answers, recentSnapshot, 0).newestLostBlock());
+        new Observation(manifest, answers, recentSnapshot, 0, Pace.Marks.NONE).newestLostBlock(),
+        Pace.Marks.NONE);
+  }
+
+  Observation with(Pace.Marks marks) {
+    return new Observation(manifest, answers, recentSnapshot, lostThrough, marks);
   }
 
   private long newestLostBlock() {
@@ -122,6 +128,7 @@ record Observation(
   boolean hasFailingDisk(String node) {
     Optional<Heartbeat.Report> answer = Optional.ofNullable(answers.get(node));
     return answer.map(Heartbeat.Report::log).filter(LogNode.Report::diskFailing).isPresent()
+        || answer.map(Heartbeat.Report::diskFull).orElse(false)
         || answer.map(Heartbeat.Report::shard).filter(ShardReport::diskFailing).isPresent();
   }
 
@@ -188,9 +195,23 @@ record Observation(
     return copies(group).stream().mapToLong(ShardReport.Claim::bytes).max().orElse(0);
   }
 
-  /// Whether a node has tried to copy a group, and found too little room.
+  /// A target must have room for a tenth more than the group takes, as it grows during the copy.
+  long roomFor(int group) {
+    long bytes = bytesOf(group);
+    return bytes + bytes / 10;
+  }
+
+  /// Whether a node has tried to copy a group, and found too little room or [#cannotCopy] it.
   boolean lacksRoom(String node, int group) {
     return shard(node).filter(shard -> shard.withoutRoom().contains(group)).isPresent();
+  }
+
+  /// Whether a node keeps failing to copy a group, although it has room and there is a source.
+  boolean cannotCopy(String node, int group) {
+    return lacksRoom(node, group)
+        && claim(node, group).isEmpty()
+        && !copies(group).isEmpty()
+        && shard(node).filter(shard -> shard.spareBytes() >= roomFor(group)).isPresent();
   }
 
   /// Whether a node has stopped applying, since its heap can take no more households.
@@ -230,10 +251,25 @@ record Observation(
   /// Whether a holder has shown that it lacks nothing. A copy counts on the log for the rest, and a
   /// catalog that has lost entries may list blocks that are gone.
   boolean hasCurrentCopy(int group) {
-    return layout().placement(group).holders().stream().anyMatch(node -> hasCaughtUp(node, group));
+    return layout().placement(group).holders().stream().anyMatch(node -> isCurrent(node, group));
+  }
+
+  /// Whether a copy keeps pace, near enough to the log's end to answer in time.
+  boolean isCurrent(String node, int group) {
+    return keepsPace(node, group) && hasApplied(node, group, pace.oldestUsable());
+  }
+
+  /// Whether a copy has caught up, or is behind only as far as a feed keeps its whole group.
+  boolean keepsPace(String node, int group) {
+    return hasApplied(
+        node, group, Math.min(recentSnapshot, pace.byGroup().getOrDefault(group, recentSnapshot)));
   }
 
   boolean hasCaughtUp(String node, int group) {
-    return copy(node, group).filter(claim -> claim.applied() >= recentSnapshot).isPresent();
+    return hasApplied(node, group, recentSnapshot);
+  }
+
+  private boolean hasApplied(String node, int group, long snapshot) {
+    return copy(node, group).filter(claim -> claim.applied() >= snapshot).isPresent();
   }
 }

@@ -51,6 +51,7 @@ final class Reconciler {
   private final FailureDetector goneLogs;
   private final FailureDetector goneShards;
   private final SnapshotAges ages = new SnapshotAges();
+  private final Pace pace = new Pace();
   private final LagDetector lagging;
   private final Backpressure backpressure;
   private final Capacity capacity = new Capacity();
@@ -84,6 +85,7 @@ final class Reconciler {
     if (continuousUntil.passed()) {
       List.of(silentLogs, goneLogs, goneShards).forEach(FailureDetector::reset);
       lagging.reset();
+      pace.reset();
       backpressure.reset();
       last = Optional.empty();
       manifest.room().ifPresent(capacity::takeOver);
@@ -95,7 +97,8 @@ final class Reconciler {
             Heartbeat.METHOD,
             node -> heartbeat(state, node),
             Heartbeat.Report.class);
-    var observation = new Observation(state, answers, time.recentSnapshot());
+    var heard = new Observation(state, answers, time.recentSnapshot());
+    Observation observation = heard.with(pace.update(heard, time.oldestUsableSnapshot()));
     notBefore = host.scheduler().after(MIN_SPACING.plusMillis(nodes.size() / 2));
     continuousUntil = host.scheduler().after(Timing.MAX_HEARTBEAT_GAP);
 

@@ -10,7 +10,7 @@ import reach.manifest.Progress;
 /// Time is the catalog's, which also counts what passed while the node was paused or cut off.
 final class ReplicaLag {
   /// Far above the lag of a bulk load, which must not take a node that is a gateway too out of use.
-  private static final Duration LIMIT = Duration.ofSeconds(30);
+  static final Duration LIMIT = Duration.ofSeconds(30);
 
   private @Nullable Progress goal;
   private @Nullable Progress reached;

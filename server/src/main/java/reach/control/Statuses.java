@@ -162,7 +162,7 @@ final class Statuses {
         observation.report(name).filter(Heartbeat.Report::otherRolesReady).isPresent()
             && !observation.hasFailingDisk(name)
             && (!member.has(Role.LOG) || observation.hasAllBlocks(name))
-            && groups.stream().allMatch(group -> observation.hasCaughtUp(name, group));
+            && groups.stream().allMatch(group -> observation.isCurrent(name, group));
     long newest = observation.progress().snapshot();
     long slowest = groups.stream().mapToLong(group -> applied(name, group)).min().orElse(newest);
     boolean draining = layout.isDraining(name);

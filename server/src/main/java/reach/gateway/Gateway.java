@@ -109,7 +109,9 @@ public final class Gateway implements AutoCloseable {
     }
     do {
       LockSupport.parkNanos(Timing.URGENT_PERIOD.toNanos());
-    } while (requests.getCurrentRequestCount() > 0 && !deadline.passed());
+    } while ((JettySettings.awaitsRequest(requests.getServer())
+            || requests.getCurrentRequestCount() > 0)
+        && !deadline.passed());
   }
 
   @Override

@@ -6,10 +6,13 @@ import io.javalin.http.staticfiles.Location;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.ssl.SslConnection;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -23,6 +26,7 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.server.handler.GracefulHandler;
+import org.eclipse.jetty.server.internal.HttpConnection;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
@@ -124,6 +128,21 @@ final class JettySettings {
       throw new IOException("the HTTP server did not start", e);
     }
     server.getBeans(ServerConnector.class).forEach(connector -> connector.setAccepting(true));
+  }
+
+  /// Whether some connection has yet to bring its first request, or is in the middle of one. No
+  /// handler knows of a request until all its headers have come.
+  static boolean awaitsRequest(Server server) {
+    return Arrays.stream(server.getConnectors())
+        .flatMap(connector -> connector.getConnectedEndPoints().stream())
+        .map(EndPoint::getConnection)
+        .map(
+            link -> link instanceof SslConnection tls ? tls.getSslEndPoint().getConnection() : link)
+        .anyMatch(
+            link ->
+                link instanceof HttpConnection http
+                    && !http.getParser().isTerminated()
+                    && (http.getMessagesIn() == 0 || !http.getParser().isStart()));
   }
 
   private static SslContextFactory.Server encryption(SSLContext tls) {

@@ -21,6 +21,7 @@ final class ScratchFile implements Region {
   private final RandomAccessFile file;
   private final MemorySegment memory;
   private long reserved;
+  private volatile boolean full;
 
   ScratchFile(Path dir, long capacity, Arena arena) throws IOException {
     Path path = Files.createTempFile(Files.createDirectories(dir), "scratch", null);
@@ -43,10 +44,17 @@ final class ScratchFile implements Region {
       for (; reserved < bytes; reserved += ZEROS.length) {
         file.seek(reserved);
         file.write(ZEROS);
+        full = false;
       }
     } catch (IOException e) {
+      full = true;
       throw new Refusal(Reason.UNAVAILABLE, "no disk space for segment names: " + e.getMessage());
     }
+  }
+
+  /// Whether the last try to claim disk blocks failed.
+  boolean isFull() {
+    return full;
   }
 
   void close() throws IOException {

@@ -1,10 +1,10 @@
 package reach.node;
 
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.control.NodeAgent;
+import reach.control.OtherRoles;
 import reach.deputy.PageRelay;
 import reach.log.LogNode;
 import reach.manifest.client.BootNumber;
@@ -22,10 +22,8 @@ public record StorageRoles(NodeAgent agent, Optional<LogNode> log, Optional<Shar
     implements AutoCloseable {
 
   /// Starts without waiting for any other node.
-  ///
-  /// @param otherRolesReady whether the node's catalog and gateway are ready; it must not block
   public static StorageRoles start(
-      Host host, ManifestClient manifest, StoreOpener opener, BooleanSupplier otherRolesReady) {
+      Host host, ManifestClient manifest, StoreOpener opener, OtherRoles otherRoles) {
     Member self = host.config().self();
     Long householdLimit =
         host.config().self().has(Role.SHARD) ? HeldHouseholds.limitOf(host) : null;
@@ -38,7 +36,7 @@ public record StorageRoles(NodeAgent agent, Optional<LogNode> log, Optional<Shar
             : Optional.empty();
     Broadcast.relay(host);
     PageRelay.serve(host, manifest);
-    var agent = NodeAgent.start(host, manifest, boot, log, shards, otherRolesReady);
+    var agent = NodeAgent.start(host, manifest, boot, log, shards, otherRoles);
     return new StorageRoles(agent, log, shards);
   }
 

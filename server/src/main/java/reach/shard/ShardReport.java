@@ -9,7 +9,8 @@ import reach.manifest.Slot;
 ///
 /// @param replicas those that are open or being converted, and not known to be damaged
 /// @param folders the groups of which it has any files
-/// @param withoutRoom the groups that it cannot copy or convert, because the result would not fit
+/// @param withoutRoom the groups that it cannot copy or convert, because the result would not fit,
+///   or because all its tries have failed for `dead_seconds`. Its spare bytes tell which.
 /// @param diskFailing whether writes have lately failed
 /// @param spareBytes how much more its disk can take
 /// @param converting how far it has come in converting replicas from 0.3.0, while it does

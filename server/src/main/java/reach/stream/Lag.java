@@ -7,7 +7,7 @@ import reach.base.Clock;
 
 /// How long a follower has known of a snapshot that it has not reached. It is as exact as its
 /// measurements are frequent.
-final class Lag {
+public final class Lag {
   private static final int MAX_KEPT = 1_024;
 
   private record Heard(long snapshot, long atNanos) {}
@@ -15,11 +15,11 @@ final class Lag {
   private final Clock clock;
   private final Deque<Heard> unreached = new ArrayDeque<>();
 
-  Lag(Clock clock) {
+  public Lag(Clock clock) {
     this.clock = clock;
   }
 
-  synchronized Duration measure(long reached, long newest) {
+  public synchronized Duration measure(long reached, long newest) {
     long now = clock.nanos();
     if (unreached.isEmpty()
         || (unreached.getLast().snapshot() < newest && unreached.size() < MAX_KEPT)) {

@@ -5,6 +5,7 @@ import static reach.sim.ScenarioTest.play;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -130,6 +131,23 @@ class BackpressureTest {
         });
   }
 
+  @Test
+  void underAFullLiveFeedAnAddedNodeGetsAGroupAndTheClusterIsHealthy() {
+    play(
+        new Shape(6, 3, 3, 3, 1, 2, 7),
+        cluster -> {
+          try (var _ = new Producer(cluster, Traffic.LIVE, 8)) {
+            cluster.passSeconds(20);
+            assertThat(secondsToApplyTheNewest(cluster)).isGreaterThan(3);
+            SimNode added = cluster.addNode();
+            cluster.await(
+                "the move",
+                () -> cluster.holders(0).contains(added) || cluster.holders(1).contains(added));
+            cluster.awaitHealthy();
+          }
+        });
+  }
+
   private static double secondsToApplyTheNewest(Cluster cluster) {
     cluster.pass(Duration.ofMillis(300));
     long start = cluster.world.nanos();
@@ -188,7 +206,9 @@ class BackpressureTest {
         lastAdmitted = own;
         gateway.process.await(before, Duration.ofSeconds(1));
         gateway.process.later(Duration.ofMillis(15), () -> own.complete(null));
-        var parts = BlockParts.of(new byte[][] {slice.array()});
+        var parts =
+            BlockParts.of(
+                Collections.nCopies(cluster.groups(), slice.array()).toArray(byte[][]::new));
         permit.savedIn(gateway.writer.append(parts, ChangeRequest.PLAIN, deadline).snapshot());
         saved++;
       } catch (Refusal _) {

@@ -20,7 +20,7 @@ import reach.runtime.Versioned;
 /// after its sender gave up. A deposed leader keeps its old state and goes on believing that it
 /// leads. A new leader starts from a checkpoint, and must then agree with a machine that never did.
 final class FakeRaft {
-  private static final String SUBMIT = "sim.submit";
+  static final String SUBMIT = "sim.submit";
   private static final Duration ATTEMPT = Duration.ofSeconds(1);
 
   private final World world;

@@ -6,6 +6,8 @@ import static reach.sim.ScenarioTest.play;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reach.manifest.Placement;
 import reach.sim.Cluster.Shape;
 
@@ -108,6 +110,66 @@ class LaggingNodeTest {
           assertNothingMoves(cluster, 3 * Cluster.DEAD_SECONDS);
           assertThat(cluster.status().healthy()).as("it has caught up already").isFalse();
         });
+  }
+
+  @Test
+  void aMoveToANodeThatCannotCopyIsCancelledAndTriedAgainMuchLater() {
+    play(
+        Shape.SMALL,
+        cluster -> {
+          cluster.network.lostCalls.add(List.of("n7", "shard.acquire"));
+          SimNode added = cluster.addNode();
+          awaitCancellation(cluster, added);
+          cluster.network.lostCalls.clear();
+          assertNothingMoves(cluster, 5 * Cluster.DEAD_SECONDS);
+          cluster.await("another try", () -> keepsGroups(cluster, added));
+        });
+  }
+
+  @Test
+  void aLostCopyGoesToAnotherNodeIfTheFirstNeverHearsOfItsMove() {
+    play(
+        new Shape(8, 3, 3, 5, 1, 1, 8),
+        cluster -> {
+          SimNode dead = cluster.holders(0).getFirst();
+          SimNode deaf =
+              cluster.nodes.stream()
+                  .skip(3)
+                  .filter(n -> !keepsGroups(cluster, n))
+                  .findFirst()
+                  .orElseThrow();
+          cluster.network.lostCalls.add(List.of(deaf.toString(), FakeRaft.SUBMIT));
+          dead.kill();
+          awaitCancellation(cluster, deaf);
+          assertThat(cluster.holders(0)).hasSize(3).doesNotContain(dead, deaf);
+          cluster.network.lostCalls.clear();
+          dead.start();
+        });
+  }
+
+  /// One group is on n3-n5 and the other on n6-n8, so each keeps a sound copy to compare with.
+  @ParameterizedTest
+  @ValueSource(strings = {"n6", "n7", "n8"})
+  void ofThreeLaggingNodesInSixJustTwoAreEmptied(String third) {
+    play(
+        new Shape(9, 3, 3, 6, 1, 2, 9),
+        cluster -> {
+          List<String> lagging = List.of("n3", "n4", third);
+          lagging.forEach(node -> cluster.network.lostCalls.add(List.of(node, "log.follow")));
+          cluster.passSeconds(6 * Cluster.DEAD_SECONDS);
+          assertThat(cluster.named(lagging)).filteredOn(n -> !keepsGroups(cluster, n)).hasSize(2);
+          assertThat(cluster.status().movingGroups()).isZero();
+          assertThat(cluster.status().warnings()).anyMatch(each -> each.contains("groups stay"));
+          cluster.network.lostCalls.clear();
+        });
+  }
+
+  private static void awaitCancellation(Cluster cluster, SimNode target) {
+    cluster.await("the move", () -> keepsGroups(cluster, target));
+    cluster.await("its end", () -> !keepsGroups(cluster, target));
+    assertThat(cluster.status().warnings())
+        .anyMatch(warning -> warning.startsWith(target + " lately could not copy"));
+    cluster.awaitTruncation();
   }
 
   private static void awaitReplacement(Cluster cluster, SimNode node) {

@@ -6,11 +6,47 @@ import static reach.sim.ScenarioTest.play;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import reach.sim.Cluster.Shape;
+import reach.wire.FormatLevel;
 
 /// What a shard node's `/readyz` goes by.
 class ReadinessTest {
   /// n0-n2 vote, n0-n3 keep blocks, and n3-n6 keep replicas.
   private static final Shape FOUR_OF_EACH = new Shape(7, 3, 4, 4, 1, 2, 7);
+
+  @Test
+  void aGatewayWithNoRoomForNamesIsNotReadyAndTheStatusSaysWhy() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    play(
+        FOUR_OF_EACH,
+        cluster -> {
+          SimNode gateway = cluster.node("n0");
+          gateway.noRoomForNames = true;
+          assertThat(gateway.roles.ready()).isFalse();
+          assertThat(cluster.status().healthy()).isFalse();
+          assertThat(cluster.status().warnings())
+              .contains("The disk of n0 is full, fails or hangs.");
+          gateway.noRoomForNames = false;
+          assertThat(gateway.roles.ready()).isTrue();
+        });
+  }
+
+  @Test
+  void aRestartedNodeIsNotReadyUntilItCanBeCalled() {
+    play(
+        FOUR_OF_EACH,
+        cluster -> {
+          SimNode replaced = cluster.node("n5");
+          replaced.kill();
+          cluster.network.unresolved.add("n5");
+          replaced.start();
+          for (int probe = 0; probe < 20; probe++) {
+            cluster.pass(Duration.ofMillis(400));
+            assertThat(replaced.roles.ready()).isFalse();
+          }
+          cluster.network.unresolved.clear();
+          cluster.await("its return", replaced.roles::ready);
+        });
+  }
 
   @Test
   void aRestartedShardNodeIsReadyOnlyOnceItHasWhatItMissed() {

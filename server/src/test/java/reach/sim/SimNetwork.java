@@ -40,6 +40,9 @@ final class SimNetwork {
   /// Nodes behind a firewall that refuses every connection to or from them.
   final Set<String> walledIn = new HashSet<>();
 
+  /// Nodes that can call others, and that no other can call.
+  final Set<String> unresolved = new HashSet<>();
+
   /// The calls that are lost, each as its caller and its method.
   final Set<List<String>> lostCalls = new HashSet<>();
 
@@ -138,7 +141,7 @@ final class SimNetwork {
               reply.completeExceptionally(unavailable(method + " to " + to + " timed out"));
             }
           });
-      if (!lostCalls.contains(List.of(name, method))) {
+      if (!lostCalls.contains(List.of(name, method)) && !unresolved.contains(to.host())) {
         send(name, to.host(), () -> deliver(to.host(), method, request, timeout, reply));
       }
       return reply;

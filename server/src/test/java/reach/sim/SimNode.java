@@ -15,6 +15,7 @@ import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.control.Controller;
+import reach.control.OtherRoles;
 import reach.log.BlockWriter;
 import reach.manifest.client.ManifestClient;
 import reach.manifest.machine.ManifestMachine;
@@ -48,6 +49,9 @@ final class SimNode {
 
   /// Whether opening any replica meets a fault of the disk.
   boolean cannotOpenReplicas;
+
+  /// Whether its gateway has found the disk full.
+  boolean noRoomForNames;
 
   /// How many households each snapshot takes in the heap of each replica.
   long householdsPerSnapshot;
@@ -134,7 +138,17 @@ final class SimNode {
                   };
               return store;
             },
-            () -> true);
+            new OtherRoles() {
+              @Override
+              public boolean ready() {
+                return true;
+              }
+
+              @Override
+              public boolean diskIsFull() {
+                return noRoomForNames;
+              }
+            });
     if (member.has(Role.CATALOG)) {
       machine = new ManifestMachine(config);
       leadsUntilNanos = 0;

@@ -487,7 +487,8 @@ public final class ManifestClient implements ManifestReader {
     return leaderSilence().compareTo(longestSilence()) < 0;
   }
 
-  private Duration longestSilence() {
+  /// The longest time between heartbeats that an election or a slow round explains.
+  public Duration longestSilence() {
     return Timing.MAX_HEARTBEAT_GAP.plusMillis(
         (long) SILENCE_MILLIS_PER_NODE * layout.members().size());
   }
