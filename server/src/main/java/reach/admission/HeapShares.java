@@ -9,7 +9,11 @@ public final class HeapShares {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /// The limit of [#REQUESTS] while nothing else comes out of it.
-  public static final long MOST_REQUEST_BYTES = HEAP_BYTES / 16 * 10;
+  private static final long MOST_REQUEST_BYTES = HEAP_BYTES / 16 * 10;
+
+  /// The most that one request's lists may take. It leaves room for looking them up.
+  public static final long MOST_LIST_BYTES =
+      Math.max(HEAP_BYTES / 8, MOST_REQUEST_BYTES - (80 << 20));
 
   /// What the tables of prices take. A gateway has none until a query needs one.
   public static final AtomicLong PRICE_BYTES = new AtomicLong();

@@ -254,11 +254,11 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
 
   /// Reserves memory for lists of IDs. A queue would admit any amount alone, whatever the heap.
   void holdLists(long bytes) {
-    if (bytes > HeapShares.MOST_REQUEST_BYTES) {
+    if (bytes > HeapShares.MOST_LIST_BYTES) {
       throw new Refusal(
           Reason.TOO_LARGE,
           "the request's lists need over %d MiB, which is the limit with this gateway's heap"
-              .formatted(HeapShares.MOST_REQUEST_BYTES >> 20));
+              .formatted(HeapShares.MOST_LIST_BYTES >> 20));
     }
     reservation.growTo(bytes);
   }
