@@ -14,7 +14,10 @@ The pairs then read as undated, and the next sweep dated them today. A replica t
 
 **The option that lost.** Reading a raise with nothing under it as a day is one line. But a pair that was named while its rule was set has no day, and a late batch would then make it expire early. Old and new replicas would also sweep the same files differently during a roll.
 
-**Cost.** No format changes. A reverted segment keeps one header, and the block of days that has it takes up to three bits more a record.
+**Days that 0.7.0 has hidden.** Until the next sweep they are still on disk, as raises. From format level 8 on, when every replica can do it and no segment misses a new rule, a sweep takes such a raise for the pair's day.
+`DaysTest.aSweepAfterTheUpgradeRecoversHiddenDays` shows it.
+
+**Cost.** Such a sweep is a new kind of record. A reverted segment keeps one header, and the block of days that has it takes up to three bits more a record.
 
 **Tests.** `ReplicasAgreeTest` gives three stores one history with every kind of change, and lets them flush, merge, trim and restart at different times. All three of its seeds failed without the first half, with `expected: 20003 but was: 0` and the like, and 30 seeds pass with it.
 `RevertDuringRollTest` covers the second half. The older model tests missed the bug since the store's had no reverts, and the gateway's never merged days.

@@ -1,5 +1,6 @@
 package reach.change;
 
+import reach.wire.FormatLevel;
 import static reach.base.Checks.require;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -111,7 +112,15 @@ public sealed interface Change {
 
   /// Removes the live pairs of these segments that are `days` old or more, and dates today those
   /// that have no day.
-  record Expire(int today, int days, RoaringBitmap segments) implements Change {}
+  ///
+  /// @param recovers whether a pair with no day first gets the latest that any change has named for
+  ///   it. Release 0.7.0 hid reverted pairs' days, and its stores cannot do this.
+  record Expire(int today, int days, RoaringBitmap segments, boolean recovers) implements Change {
+    /// It recovers days once every store can.
+    public Expire(int today, int days, RoaringBitmap segments) {
+      this(today, days, segments, FormatLevel.current() >= FormatLevel.SECOND);
+    }
+  }
 
   /// Drops a load's pairs, and ends it.
   record Abandon(long load) implements Change {}

@@ -35,6 +35,7 @@ import reach.wire.WireWriter;
 ///    11  Commit   load, day, the expiring segments as in 8
 ///    12  Redate   day, segments as in 8
 ///    13  Expire   today, days, segments as in 8
+///    14  Expire   the same, for one that recovers days. It is written from format level 8 on.
 ///
 /// Release 0.3.0 wrote version 1, which only adds. After the version it has, until the end,
 ///
@@ -59,6 +60,7 @@ public final class SliceFormat {
   private static final int DATED_COMMIT = 11;
   private static final int REDATE = 12;
   private static final int EXPIRE = 13;
+  private static final int RECOVERING_EXPIRE = 14;
 
   private SliceFormat() {}
 
@@ -129,8 +131,8 @@ public final class SliceFormat {
         out.writeVarint(day);
         out.writeBytes(bytesOf(segments));
       }
-      case Change.Expire(int today, int days, RoaringBitmap segments) -> {
-        out.writeVarint(EXPIRE);
+      case Change.Expire(int today, int days, RoaringBitmap segments, boolean recovers) -> {
+        out.writeVarint(recovers ? RECOVERING_EXPIRE : EXPIRE);
         out.writeVarint(today);
         out.writeVarint(days);
         out.writeBytes(bytesOf(segments));
@@ -229,8 +231,8 @@ public final class SliceFormat {
       case DATED_COMMIT ->
           new Change.Commit(in.readVarint(), (int) in.readVarint(), bitmapOf(in.readBytes()));
       case REDATE -> new Change.Redate((int) in.readVarint(), bitmapOf(in.readBytes()));
-      case EXPIRE ->
-          new Change.Expire((int) in.readVarint(), (int) in.readVarint(), bitmapOf(in.readBytes()));
+      case EXPIRE, RECOVERING_EXPIRE ->
+          new Change.Expire((int) in.readVarint(), (int) in.readVarint(), bitmapOf(in.readBytes()), kind == RECOVERING_EXPIRE);
       case ERASE -> new Change.Erase(Households.read(in));
       case DECLARE -> new Change.Declare(in.readVarint(), in.readInts());
       case COMMIT -> new Change.Commit(in.readVarint());

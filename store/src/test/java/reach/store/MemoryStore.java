@@ -99,7 +99,7 @@ public final class MemoryStore implements Store {
           IntStream.of(segments).forEach(load(load).declared::add);
       case Change.Redate(int day, RoaringBitmap segments) ->
           liveIn(segments).forEach(pair -> days.put(pair, day));
-      case Change.Expire(int today, int lifetime, RoaringBitmap segments) -> {
+      case Change.Expire(int today, int lifetime, RoaringBitmap segments, _) -> {
         for (Pair pair : liveIn(segments)) {
           date(pair, dayOf(pair) == Days.NONE ? today : Days.NONE);
           set(pair, dayOf(pair) + lifetime > today);

@@ -20,12 +20,17 @@ public final class DayLookup {
   /// The day of a pair that is in the store, by its [key][DayRecords#key]. It is [Days#NONE] if the
   /// pair came without one, and no header has dated it since.
   public int dayOf(long key) {
+    int update = updateOf(key);
+    return DayRecords.sets(update) ? DayRecords.dayOf(update) : Days.NONE;
+  }
+
+  /// In place of [#dayOf], the effect of all the pair's records and its header.
+  public int updateOf(long key) {
     if (Records.major(key) != segment) {
       segment = Records.major(key);
       header = updateAt(DayRecords.header(segment));
     }
-    int update = DayRecords.then(header, updateAt(key));
-    return DayRecords.sets(update) ? DayRecords.dayOf(update) : Days.NONE;
+    return DayRecords.then(header, updateAt(key));
   }
 
   private int updateAt(long key) {

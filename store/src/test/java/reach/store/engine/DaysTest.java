@@ -1,5 +1,6 @@
 package reach.store.engine;
 
+import reach.wire.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -142,6 +143,19 @@ class DaysTest {
       store.apply(List.of(SliceFormat.write(new Change.Expire(DAY, 3, segment))));
 
       assertThat(DatedHistory.daysIn(store, 3, 0).values()).hasSize(10).containsOnly(DAY);
+    }
+  }
+
+  /// A merge of 0.7.0 left reverted pairs as these are: with a raise, and nothing under it.
+  @Test
+  void aSweepAfterTheUpgradeRecoversHiddenDays() throws IOException {
+    FormatLevel.learn(FormatLevel.SECOND);
+    var sweep = new Change.Expire(DAY, 3, RoaringBitmap.bitmapOf(0));
+    try (LsmStore store = Stores.open(dir, SMALL, 1)) {
+      store.apply(List.of(households(0, 3, Days.NONE), households(0, 1, DAY - 3)));
+      store.apply(List.of(households(1, 2, DAY - 2), SliceFormat.write(sweep)));
+
+      assertThat(DatedHistory.daysIn(store, 4, 0).values()).containsExactlyInAnyOrder(DAY - 2, DAY);
     }
   }
 
