@@ -69,7 +69,8 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
   }
 
   private boolean hasOpenedReplicas(String node) {
-    return observation.shard(node).filter(shard -> !shard.starting()).isPresent();
+    return observation.shard(node).filter(shard -> !shard.starting()).isPresent()
+        && !observation.isOutOfHeap(node);
   }
 
   /// Such a replica is not used. But it may hold acknowledged batches, which only an operator may

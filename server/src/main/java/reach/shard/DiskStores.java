@@ -45,6 +45,11 @@ public final class DiskStores implements StoreOpener {
   }
 
   @Override
+  public long householdsIn(Path folder, String identity, long room) throws IOException {
+    return LsmStore.householdsIn(folder, identity, room);
+  }
+
+  @Override
   public boolean mend(Path folder, String identity, Donors donors) throws IOException {
     return Mender.mend(folder, identity, donors);
   }

@@ -8,8 +8,8 @@ import reach.runtime.Host;
 /// The households that a node's replicas keep in its heap.
 ///
 /// @param limit the most that the node has room for, in all its replicas together
-/// @param byGroup for each replica that is open
-/// @param numbers the same, with the room that forgotten households have left. Only their own group
+/// @param byGroup for each replica that is open, or too large to open
+/// @param numbers for each that is open, with the room that forgotten households have left. Only their own group
 ///   can use that.
 public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer, Long> numbers) {
   /// What a node needs however few households it has.
@@ -33,13 +33,18 @@ public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer
   /// The rows of one batch, which alone can take a small node that far.
   private static final int BATCH_HOUSEHOLDS = 1_000_000;
 
+  /// With less heap than this, and than so much for each household, a node would not stay up.
+  private static final long LEAST_FIXED_BYTES = 56 << 20;
+
+  private static final int LEAST_BYTES_EACH = 30;
+
   /// For replicas that have forgotten none.
   public HeldHouseholds(long limit, Map<Integer, Long> byGroup) {
     this(limit, byGroup, byGroup);
   }
 
   static HeldHouseholds of(Host host, Replicas replicas) {
-    Map<Integer, Long> byGroup = new HashMap<>();
+    Map<Integer, Long> byGroup = new HashMap<>(replicas.tooLarge());
     Map<Integer, Long> numbers = new HashMap<>();
     for (Replica replica : replicas.working()) {
       byGroup.put(replica.claim().group(), replica.store().households());
@@ -56,6 +61,12 @@ public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer
     return Math.min(MOST, room / (gateway ? BYTES_EACH_BESIDE_A_GATEWAY : BYTES_EACH));
   }
 
+  /// The most that this process can open at all.
+  static long mostToOpen() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return Math.max(heapBytes - LEAST_FIXED_BYTES, heapBytes / 4) / LEAST_BYTES_EACH;
+  }
+
   /// Whether not even an erasure or a restore may bring a node with this limit more households.
   public static boolean overfill(long households, long limit) {
     return households - limit > limit / OVERFULL_DIVISOR + BATCH_HOUSEHOLDS;
@@ -67,9 +78,9 @@ public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer
     return overfill(households - limit / SLACK_DIVISOR - BATCH_HOUSEHOLDS, limit);
   }
 
-  /// Whether the node has stopped applying for lack of heap.
+  /// Whether the node has stopped applying, or left a replica closed, for lack of heap.
   public boolean exhaustHeap() {
-    return exhaustHeap(total(), limit);
+    return exhaustHeap(total(), limit) || !numbers.keySet().containsAll(byGroup.keySet());
   }
 
   /// How much of the limit is taken, from 0 up.

@@ -1,5 +1,6 @@
 package reach.shard;
 
+import java.util.function.LongSupplier;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
@@ -29,9 +30,12 @@ final class ReplicaCopier {
   private final Host host;
   private final StoreOpener opener;
   private final QueryLoad queries;
+  private final LongSupplier heapRoom;
   private int chunkBytes = LEAST_CHUNK_BYTES;
 
-  ReplicaCopier(Host host, StoreOpener opener, QueryLoad queries) {
+  /// @param heapRoom see [Replicas#roomToOpen]
+  ReplicaCopier(Host host, StoreOpener opener, QueryLoad queries, LongSupplier heapRoom) {
+    this.heapRoom = heapRoom;
     this.host = host;
     this.opener = opener;
     this.queries = queries;
@@ -120,6 +124,11 @@ final class ReplicaCopier {
 
   private void verify(Path folder, int group, long atLeast) throws IOException {
     String identity = ReplicaFolders.identity(host.config().clusterId(), group);
+    long room = heapRoom.getAsLong();
+    if (opener.householdsIn(folder, identity, room) > room) {
+      // It will stay closed, and counts as a copy only once it has been opened and scrubbed.
+      return;
+    }
     try (Store copy = opener.open(folder, identity)) {
       Runnable giveWay = queries.givingWay();
       Scrub scrub = copy.scrub();

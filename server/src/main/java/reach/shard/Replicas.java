@@ -1,5 +1,6 @@
 package reach.shard;
 
+import java.util.Map;
 import static reach.base.Checks.invariant;
 
 import java.util.List;
@@ -19,6 +20,7 @@ final class Replicas {
 
   private final Host host;
   private final ConcurrentNavigableMap<Integer, Replica> byGroup = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Long> tooLarge = new ConcurrentSkipListMap<>();
   private final Conversions conversions;
   private final long householdLimit;
   private final AtomicBoolean outOfHeap = new AtomicBoolean();
@@ -33,6 +35,17 @@ final class Replicas {
   /// The replicas that cannot be opened until they are converted.
   Conversions conversions() {
     return conversions;
+  }
+
+  /// By group, the households of each replica that stays closed because the heap cannot hold it.
+  Map<Integer, Long> tooLarge() {
+    return tooLarge;
+  }
+
+  /// How many households a further replica may have.
+  long roomToOpen() {
+    long held = byGroup.values().stream().mapToLong(each -> each.store().householdNumbers()).sum();
+    return Math.max(0, HeldHouseholds.mostToOpen() - held);
   }
 
   /// The group's replica, if it has one that is not retired.

@@ -135,23 +135,13 @@ public final class ShardNode implements AutoCloseable {
         config,
         (replica, identity) -> {
           try {
-            newest.accumulateAndGet(flushed(opener, replica, identity), Math::max);
+            newest.accumulateAndGet(opener.newestSlot(replica, identity).snapshot(), Math::max);
           } catch (IOException | UncheckedIOException | Refusal _) {
             // The role will name it and rebuild it. If it opens after all, the role first checks
             // that the log has its newest slot.
           }
         });
     return newest.get();
-  }
-
-  private static long flushed(StoreOpener opener, Path folder, String identity) throws IOException {
-    var conversion = opener.conversion(folder, identity);
-    if (conversion.isPresent()) {
-      return conversion.get().snapshot();
-    }
-    try (Store store = opener.open(folder, identity)) {
-      return store.flushed();
-    }
   }
 
   private void run(Loop loop, Loop.Step step) {

@@ -32,6 +32,12 @@ public interface StoreOpener {
     }
   }
 
+  /// About how many households a store that is not open would keep in the heap. A figure of up to
+  /// `room` may be far too high.
+  default long householdsIn(Path folder, String identity, long room) throws IOException {
+    return 0;
+  }
+
   /// Mends a damaged store that is not open, and says whether it changed. It may refuse instead.
   default boolean mend(Path folder, String identity, Donors donors) throws IOException {
     return false;

@@ -8,6 +8,31 @@ import reach.shard.HeldHouseholds;
 import reach.sim.Cluster.Shape;
 
 class FullHeapTest {
+  @Test
+  void aReplicaThatIsTooLargeForTheHeapStaysClosedAndTheStatusSaysSo() {
+    ScenarioTest.play(
+        Shape.TIGHT,
+        cluster -> {
+          cluster.passSeconds(15);
+          SimNode small = cluster.holders(0).getFirst();
+          long held = cluster.progress().snapshot();
+          small.kill();
+          small.householdsOnDisk = Runtime.getRuntime().maxMemory() / 26;
+          small.start();
+          cluster.passSeconds(20);
+
+          assertThatThrownBy(() -> cluster.query(small, 0, held))
+              .hasMessageContaining("has no whole replica");
+          assertThat(cluster.status().warnings())
+              .anyMatch(warning -> warning.startsWith(small + " has stopped applying"));
+
+          small.kill();
+          small.householdsOnDisk = 0;
+          small.start();
+          cluster.awaitHealthy();
+        });
+  }
+
   /// No leader guards a node against the blocks that were committed before it had a limit.
   @Test
   void aNodeFarPastItsLimitAppliesNoMoreAndSaysSoUntilItHasRoom() {

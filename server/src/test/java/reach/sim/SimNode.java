@@ -1,5 +1,7 @@
 package reach.sim;
 
+import reach.store.Store;
+import reach.shard.StoreOpener;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,6 +42,9 @@ final class SimNode {
 
   /// The replicas' folders in which every merge fails.
   final Set<Path> unmergeable = new HashSet<>();
+
+  /// What each of its closed stores claims that it would keep in the heap.
+  long householdsOnDisk;
 
   /// The loads that its stores claim to have, until they forgo them.
   final Set<Long> loads = new TreeSet<>();
@@ -116,7 +121,7 @@ final class SimNode {
         StorageRoles.start(
             host,
             manifest,
-            (folder, identity) -> {
+            sized((folder, identity) -> {
               if (newerFormat.contains(folder)) {
                 throw new Refusal(Reason.MISMATCH, "it has format version 2; this build reads 1");
               }
@@ -137,7 +142,7 @@ final class SimNode {
                     }
                   };
               return store;
-            },
+            }),
             new OtherRoles() {
               @Override
               public boolean ready() {
@@ -244,5 +249,19 @@ final class SimNode {
   @Override
   public String toString() {
     return member.name();
+  }
+
+  private StoreOpener sized(StoreOpener opener) {
+    return new StoreOpener() {
+      @Override
+      public Store open(Path folder, String identity) throws IOException {
+        return opener.open(folder, identity);
+      }
+
+      @Override
+      public long householdsIn(Path folder, String identity, long room) {
+        return householdsOnDisk;
+      }
+    };
   }
 }
