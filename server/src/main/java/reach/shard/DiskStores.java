@@ -1,5 +1,6 @@
 package reach.shard;
 
+import reach.sketch.Household;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -85,6 +86,11 @@ public final class DiskStores implements StoreOpener {
   public Optional<byte[]> outline(Path folder, String identity, long snapshot, boolean damagedToo)
       throws IOException {
     return Optional.of(Mender.outline(folder, identity, snapshot, damagedToo));
+  }
+
+  @Override
+  public boolean knows(Path folder, Household household) throws IOException {
+    return Mender.knows(folder, household);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package reach.shard;
 
+import reach.sketch.Household;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,6 +41,7 @@ final class Salvage {
   private static final String OUTLINE = "shard.outline";
   private static final String PAIRS = "shard.pairs";
   private static final String DETAILS = "shard.details";
+  private static final String KNOWS = "shard.knows";
 
   /// For a call that may read a copy's tables, or all the parts of a snapshot.
   private static final Duration READING_TIMEOUT = Duration.ofMinutes(2);
@@ -64,6 +66,8 @@ final class Salvage {
   record Outline(int group, long snapshot, boolean damagedToo) {}
 
   record Borrow(int group, Donors.Lost lost) {}
+
+  record Knows(int group, long position, int placement) {}
 
   record Details(int group, DetailMender.Wanted wanted) {}
 
@@ -99,6 +103,7 @@ final class Salvage {
     serve(DAYS, BorrowDays.class, this::give, worker);
     serve(OUTLINE, Outline.class, this::give, worker);
     serve(PAIRS, Borrow.class, this::give, worker);
+    serve(KNOWS, Knows.class, this::give, worker);
     serve(DETAILS, Details.class, this::give, worker);
   }
 
@@ -154,6 +159,12 @@ final class Salvage {
     return Optional.ofNullable(folders.current().get(request.group))
         .flatMap(folder -> opener.details(folder, identity(request.group), request.wanted))
         .orElse(new byte[0]);
+  }
+
+  private byte[] give(Knows request) throws IOException {
+    Path folder = folders.current().get(request.group);
+    var household = new Household(request.position, request.placement);
+    return Versioned.write(folder != null && opener.knows(folder, household));
   }
 
   private String identity(int group) {
@@ -308,6 +319,12 @@ final class Salvage {
     @Override
     public List<byte[]> details(DetailMender.Wanted wanted) {
       return replies(DETAILS, new Details(group, wanted));
+    }
+
+    @Override
+    public boolean know(Household household) {
+      return replies(KNOWS, new Knows(group, household.position(), household.placement())).stream()
+          .anyMatch(reply -> Versioned.read(reply, Boolean.class));
     }
 
     /// Of those that have something to give.

@@ -1,5 +1,6 @@
 package reach.shard;
 
+import reach.sketch.Household;
 import static reach.base.Checks.invariant;
 
 import java.io.IOException;
@@ -74,6 +75,11 @@ public interface StoreOpener {
   default Optional<byte[]> outline(Path folder, String identity, long snapshot, boolean damagedToo)
       throws IOException {
     return Optional.empty();
+  }
+
+  /// The same for [Donors#know].
+  default boolean knows(Path folder, Household household) throws IOException {
+    return false;
   }
 
   /// The same for [Donors#days].

@@ -1,5 +1,6 @@
 package reach.store;
 
+import reach.sketch.Household;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -118,6 +119,9 @@ public interface Donors {
 
   /// What each copy [lends][DetailMender#lend], of those that have flushed these snapshots.
   List<byte[]> details(DetailMender.Wanted wanted);
+
+  /// Whether any copy's tables or change logs list a household.
+  boolean know(Household household);
 
   /// Whether every other copy is known to be damaged or gone, so that none will serve old pins.
   boolean allAreLost();

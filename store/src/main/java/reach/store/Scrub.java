@@ -20,4 +20,11 @@ public interface Scrub {
   /// Checks a little more, and returns the stage that it has reached. A step that fails is repeated
   /// by the next call.
   Stage step() throws IOException;
+
+  default void finish() throws IOException {
+    Stage stage;
+    do {
+      stage = step();
+    } while (stage != Stage.DONE);
+  }
 }

@@ -84,11 +84,7 @@ public interface Store extends AutoCloseable {
 
   /// Does a whole scrub at once.
   default void verify() throws IOException {
-    Scrub scrub = scrub();
-    Scrub.Stage stage;
-    do {
-      stage = scrub.step();
-    } while (stage != Scrub.Stage.DONE);
+    scrub().finish();
   }
 
   /// Pins the flushed files. Copied under their own names into an empty folder, they open as a

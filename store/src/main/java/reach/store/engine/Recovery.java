@@ -71,6 +71,17 @@ public final class Recovery {
     return new Views(index, replay(folder, index, tables));
   }
 
+  /// Checks the files and counts of an index that need not be the folder's yet.
+  public static void verify(Folder folder, Index index) throws IOException {
+    var tables = new Tables();
+    Views views = read(folder, index, tables);
+    try {
+      new Verifier(folder, views, tables).finish();
+    } finally {
+      views.close();
+    }
+  }
+
   public static byte[] readIndex(Folder folder) throws IOException {
     try {
       return Files.readAllBytes(folder.indexFile());

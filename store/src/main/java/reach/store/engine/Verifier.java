@@ -1,5 +1,8 @@
 package reach.store.engine;
 
+import reach.store.engine.state.View;
+import reach.store.engine.read.History;
+import reach.store.engine.read.ViewReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -33,7 +36,6 @@ final class Verifier implements Scrub {
   private final Folder folder;
   private final Views views;
   private final Tables tables;
-  private final Supplier<SnapshotReader> newest;
   private final Deque<FileCheck> files = new ArrayDeque<>();
   private final Deque<Range> ranges = new ArrayDeque<>();
   private boolean begun;
@@ -41,12 +43,10 @@ final class Verifier implements Scrub {
   /// How much of the first of the files is checked.
   private long checkedBytes;
 
-  /// @param newest opens a reader of the newest snapshot
-  Verifier(Folder folder, Views views, Tables tables, Supplier<SnapshotReader> newest) {
+  Verifier(Folder folder, Views views, Tables tables) {
     this.folder = folder;
     this.views = views;
     this.tables = tables;
-    this.newest = newest;
   }
 
   @Override
@@ -105,13 +105,18 @@ final class Verifier implements Scrub {
 
   private void checkCounts(Range range) {
     int checked;
-    try (SnapshotReader reader = newest.get()) {
+    try (SnapshotReader reader = readNewest()) {
       checked = compareBatch(reader, range);
     }
     ranges.removeFirst();
     if (checked < range.count) {
       ranges.addFirst(new Range(range.lists, range.first + checked, range.count - checked));
     }
+  }
+
+  private SnapshotReader readNewest() {
+    View view = views.openForNewest();
+    return new ViewReader(view, new History(view, views), tables, view.memory().snapshot());
   }
 
   /// Compares the first few of a range with their counts, and returns how many.

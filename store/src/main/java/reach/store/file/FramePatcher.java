@@ -1,5 +1,7 @@
 package reach.store.file;
 
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.io.IOException;
@@ -90,6 +92,26 @@ public final class FramePatcher implements AutoCloseable {
         }
       }
     }
+  }
+
+  /// A frame as it is, with the CRC32C that it gives for its content.
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  public record Found(long offset, byte[] content, int checksum) {}
+
+  /// Those whose headers are sound.
+  public Stream<Found> all() {
+    return LongStream.iterate(0, at -> at + Frames.OVERHEAD <= bytes.byteSize(), this::endOf)
+        .filter(this::startsFrame)
+        .mapToObj(at -> found(at, endOf(at)));
+  }
+
+  /// The frame from an offset to the end, whatever its header says.
+  public Found lastFrom(long offset) {
+    return found(offset, bytes.byteSize());
+  }
+
+  private Found found(long start, long end) {
+    return new Found(start, contentOf(start, end).toArray(JAVA_BYTE), describe(start, end).recorded());
   }
 
   /// Writes each damaged frame again, if its content can be had.

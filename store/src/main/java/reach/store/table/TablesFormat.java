@@ -1,5 +1,9 @@
 package reach.store.table;
 
+import reach.base.Reason;
+import reach.base.Refusal;
+import java.util.ArrayList;
+import java.util.List;
 import static reach.store.HouseholdNumbers.bucketAt;
 
 import java.io.IOException;
@@ -142,6 +146,32 @@ public final class TablesFormat {
         }
       }
     }
+  }
+
+  /// The households that one frame lists. It may be tried on a damaged one.
+  public static Households householdsIn(byte[] frame) {
+    List<Households> buckets = new ArrayList<>();
+    for (var in = new WireReader(frame); in.hasMore(); ) {
+      int kind = (int) in.readVarint();
+      if (kind == HOUSEHOLDS_WITH_GAPS) {
+        long _ = in.readVarint();
+        long[] _ = in.readLongs();
+      }
+      switch (kind) {
+        case HOUSEHOLDS, HOUSEHOLDS_WITH_GAPS -> {
+          buckets.add(Households.read(in));
+          int[] _ = in.readPacked();
+        }
+        case SIZES -> {
+          long _ = in.readVarint();
+          int[] _ = in.readPacked();
+          int[] _ = in.readPacked();
+        }
+        case ERASED -> in.readInts();
+        default -> throw new Refusal(Reason.DAMAGED, "the tables have a part of an unknown kind");
+      }
+    }
+    return Households.concatenate(buckets);
   }
 
   /// @param bucket matters only if some ordinals are free

@@ -1,5 +1,9 @@
 package reach.store.engine.mend;
 
+import reach.store.run.RunPages;
+import reach.sketch.Household;
+import java.util.Objects;
+import java.util.Arrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +65,9 @@ import reach.store.tree.TreeName;
 /// | a frame of a log or of the tables | another copy's frame with the same checksum, or a splice |
 /// | a stretch of a log | other copies' frames or joined parts, if they give the log its digest |
 /// | the log of a part of a snapshot | [its runs, and outlines][PartLogs], if they give its digest |
+/// | a run of an open load | [the logs][LostLoads], if they reach back to its opening |
+/// | one bit of the [index][FlippedIndex] or of a [frame of the tables][FlippedTables] | its checksum |
+/// | one bit of a page of an older load | its checksum |
 /// | a file of details | its sound pages, and [other copies' versions][DetailMender] |
 /// | a log that only pins need, otherwise | nowhere: the pins up to its end are given up |
 ///
@@ -96,14 +103,19 @@ public final class Mender {
 
   static boolean mend(Folder folder, Donors donors) throws IOException {
     try (var created = new NewFiles(folder, Thread.currentThread()::isInterrupted)) {
-      return withIndex(folder, new Mender(folder, donors, created)::mend);
+      byte[] index = FlippedIndex.read(folder);
+      boolean flipped = !Arrays.equals(index, Recovery.readIndex(folder));
+      if (flipped) {
+        folder.disk().replace(folder.indexFile(), index);
+      }
+      return withIndex(folder, new Mender(folder, donors, created)::mend) || flipped;
     }
   }
 
   private static <T> T withIndex(Folder folder, IOFunction<Index, T> work) throws IOException {
     List<Run> runs = new ArrayList<>();
     try {
-      byte[] bytes = Recovery.readIndex(folder);
+      byte[] bytes = FlippedIndex.read(folder);
       return work.apply(
           IndexFormat.read(bytes, folder.path(), folder.identity(), runs, Run::openEvenIfDamaged));
     } catch (InternalError e) {
@@ -155,6 +167,21 @@ public final class Mender {
       }
     }
     return frames;
+  }
+
+  /// One copy's part of [Donors#know]. It needs no index.
+  public static boolean knows(Path dir, Household household) throws IOException {
+    for (StoreFile file : filesIn(dir)) {
+      boolean numbers = file.kind() == StoreFile.Kind.TABLES || file.kind() == StoreFile.Kind.LOG;
+      try {
+        if (numbers && FlippedTables.lists(file, household)) {
+          return true;
+        }
+      } catch (IOException | InternalError _) {
+        // Another file or copy may list it.
+      }
+    }
+    return false;
   }
 
   /// One copy's part of [Donors#parts].
@@ -244,11 +271,17 @@ public final class Mender {
         damaged.add(check.file());
       }
     }
+    undoFlipsInOldLoads(index, failed);
     // Of several lost parts, the first or the last is found, and then the next.
     rewriteParts(index.history(), index, failed);
     rewriteParts(index.history().reversed(), index, failed);
     if (!damaged.isEmpty()) {
-      commit(withRunsRebuilt(withoutNeedlessFiles(withDetailsRebuilt(index))));
+      Index next = withRunsRebuilt(withoutNeedlessFiles(withDetailsRebuilt(withTablesGuessed(index))));
+      next.files().keySet().forEach(this::requireSound);
+      if (!Objects.equals(next.tables(), index.tables())) {
+        Recovery.verify(folder, next);
+      }
+      commit(next);
     }
     return !failed.isEmpty();
   }
@@ -263,10 +296,25 @@ public final class Mender {
       StoreFile log = part.generation().log().file();
       if (damaged.contains(log)) {
         PartLogs.rewrite(part, index, this::isDamaged, folder, donors);
-        if (failed.stream().noneMatch(check -> check.file().equals(log) && fails(check))) {
-          damaged.remove(log);
+        checkAgain(log, failed);
+      }
+    }
+  }
+
+  private void undoFlipsInOldLoads(Index index, List<FileCheck> failed) throws IOException {
+    for (TreeName name : index.trees().keySet()) {
+      if (name.isStaged() && !LostLoads.isLogged(name, index)) {
+        for (Run run : index.tree(name).runs().filter(this::isDamaged).toList()) {
+          RunPages.undoFlips(run, folder.disk());
+          checkAgain(run.file(), failed);
         }
       }
+    }
+  }
+
+  private void checkAgain(StoreFile file, List<FileCheck> failed) {
+    if (failed.stream().noneMatch(check -> check.file().equals(file) && fails(check))) {
+      damaged.remove(file);
     }
   }
 
@@ -278,6 +326,17 @@ public final class Mender {
     } catch (Refusal | IOException _) {
       return true;
     }
+  }
+
+  private Index withTablesGuessed(Index index) throws IOException {
+    Index.SavedTables saved = index.tables();
+    if (saved == null || !damaged.contains(saved.file())) {
+      return index;
+    }
+    StoreFile file = created.create(StoreFile.Kind.TABLES);
+    return FlippedTables.rewrite(saved, file, folder, donors)
+        ? index.with(new Index.SavedTables(file, saved.bytes(), saved.generation()))
+        : index;
   }
 
   private Index withDetailsRebuilt(Index index) throws IOException {
@@ -318,6 +377,12 @@ public final class Mender {
         SortedMap<TreeName, Tree> trees = new TreeMap<>(next.trees());
         trees.put(order, rebuilt(next, order));
         next = next.with(trees);
+      }
+    }
+    for (TreeName name : index.trees().keySet()) {
+      if (name.isStaged() && anyDamaged(index.tree(name).runs().toList()) && LostLoads.isLogged(name, index)) {
+        requireRoom(index.tree(name).runs().toList());
+        next = next.with(name, LostLoads.fromLogs(name, index, created));
       }
     }
     return new LostDays(folder, donors, created, this::isDamaged).mended(next);
@@ -474,7 +539,6 @@ public final class Mender {
 
   /// Opening the store deletes the files that are no longer named.
   private void commit(Index next) throws IOException {
-    next.files().keySet().forEach(this::requireSound);
     folder.disk().syncFolder(folder.path());
     var _ = created.handOver();
     folder.disk().replace(folder.indexFile(), IndexFormat.write(next, folder.identity()));

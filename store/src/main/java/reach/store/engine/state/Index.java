@@ -136,6 +136,10 @@ public record Index(
         details);
   }
 
+  public Index with(SavedTables newTables) {
+    return new Index(totals, trimmed, cleanThrough, flushedGeneration, newTables, history, active, trees, details);
+  }
+
   public Index with(DetailFiles newDetails) {
     return new Index(
         totals,

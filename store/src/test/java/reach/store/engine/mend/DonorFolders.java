@@ -1,5 +1,6 @@
 package reach.store.engine.mend;
 
+import reach.sketch.Household;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
@@ -42,6 +43,11 @@ public record DonorFolders(List<Path> folders, boolean allAreLost) implements Do
     return folders.stream()
         .map(at -> Uncheck.get(() -> Mender.outline(at, Stores.IDENTITY, snapshot, damagedToo)))
         .toList();
+  }
+
+  @Override
+  public boolean know(Household household) {
+    return folders.stream().anyMatch(at -> Uncheck.get(() -> Mender.knows(at, household)));
   }
 
   @Override
