@@ -22,6 +22,8 @@ The tables could be made again from another copy's households and this one's row
 A load could be joined from all copies' sound pages, but its runs overlap, so no count shows that the result is whole.
 `UnsharedFilesTest.aZeroedSectorOfTheTablesComesFromAnotherCopy` and `aLoadThatIsOlderThanThePinsComesFromAnotherCopy` are expected to fail.
 
+Folders that a move left behind still cannot mend each other, as `SalvageTest.aFolderThatAMoveLeftBehindHelpsToMend` shows. The mender would have to ask every shard node, and the leader to try a folder again that it has passed over. That was not tried.
+
 **Cost.** None until a mend. Nodes have one more call, `shard.knows`.
 
 **Tests.** The rest of `UnsharedFilesTest`. One of them forges checksums so that the guess is wrong, and sees it refused.

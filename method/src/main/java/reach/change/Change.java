@@ -1,6 +1,5 @@
 package reach.change;
 
-import reach.wire.FormatLevel;
 import static reach.base.Checks.require;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -8,6 +7,7 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.sketch.Households;
+import reach.wire.FormatLevel;
 
 /// One record of a slice. A store applies a snapshot's records in order, and all or none of them.
 ///

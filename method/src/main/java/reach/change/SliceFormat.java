@@ -232,7 +232,11 @@ public final class SliceFormat {
           new Change.Commit(in.readVarint(), (int) in.readVarint(), bitmapOf(in.readBytes()));
       case REDATE -> new Change.Redate((int) in.readVarint(), bitmapOf(in.readBytes()));
       case EXPIRE, RECOVERING_EXPIRE ->
-          new Change.Expire((int) in.readVarint(), (int) in.readVarint(), bitmapOf(in.readBytes()), kind == RECOVERING_EXPIRE);
+          new Change.Expire(
+              (int) in.readVarint(),
+              (int) in.readVarint(),
+              bitmapOf(in.readBytes()),
+              kind == RECOVERING_EXPIRE);
       case ERASE -> new Change.Erase(Households.read(in));
       case DECLARE -> new Change.Declare(in.readVarint(), in.readInts());
       case COMMIT -> new Change.Commit(in.readVarint());

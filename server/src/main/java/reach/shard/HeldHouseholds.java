@@ -9,8 +9,8 @@ import reach.runtime.Host;
 ///
 /// @param limit the most that the node has room for, in all its replicas together
 /// @param byGroup for each replica that is open, or too large to open
-/// @param numbers for each that is open, with the room that forgotten households have left. Only their own group
-///   can use that.
+/// @param numbers for each that is open, with the room that forgotten households have left. Only
+///   their own group can use that.
 public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer, Long> numbers) {
   /// What a node needs however few households it has.
   private static final long FIXED_BYTES = 96 << 20;

@@ -1,12 +1,12 @@
 package reach.shard;
 
-import java.util.function.LongSupplier;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;

@@ -1,9 +1,9 @@
 package reach.shard;
 
-import java.util.Map;
 import static reach.base.Checks.invariant;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;

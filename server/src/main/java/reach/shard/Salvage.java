@@ -1,6 +1,5 @@
 package reach.shard;
 
-import reach.sketch.Household;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +22,7 @@ import reach.runtime.Host;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 import reach.runtime.Workers;
+import reach.sketch.Household;
 import reach.store.Donors;
 import reach.store.details.DetailMender;
 import reach.wire.WireReader;

@@ -1,6 +1,5 @@
 package reach.shard;
 
-import reach.sketch.Household;
 import static reach.base.Checks.invariant;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import reach.manifest.Slot;
+import reach.sketch.Household;
 import reach.store.Donors;
 import reach.store.Store;
 import reach.store.details.DetailMender;

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 import reach.change.Change;
 import reach.change.PairBatch;
@@ -55,6 +56,18 @@ class SalvageTest {
       store.verify();
       assertThat(IntStream.range(0, 10).map(reader::size)).containsOnly(10);
     }
+  }
+
+  /// Only the holders are asked.
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aFolderThatAMoveLeftBehindHelpsToMend() throws IOException {
+    ReplicaFolders own = replicaIn("own", 0);
+    salvageOn(config.founders().getLast(), replicaIn("left", 0)).serve(_ -> true);
+    Path folder = own.current().get(0);
+    flipInLog(folder, 30);
+
+    assertThat(salvageOn(config.self(), own).mend(0, folder, List.of())).isTrue();
   }
 
   @Test

@@ -1,7 +1,5 @@
 package reach.sim;
 
-import reach.store.Store;
-import reach.shard.StoreOpener;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +22,8 @@ import reach.manifest.machine.ManifestMachine;
 import reach.node.StorageRoles;
 import reach.runtime.Host;
 import reach.shard.ReplicaFolders;
+import reach.shard.StoreOpener;
+import reach.store.Store;
 
 /// One machine: a disk, and the process that is running on it, if any.
 final class SimNode {
@@ -121,28 +121,30 @@ final class SimNode {
         StorageRoles.start(
             host,
             manifest,
-            sized((folder, identity) -> {
-              if (newerFormat.contains(folder)) {
-                throw new Refusal(Reason.MISMATCH, "it has format version 2; this build reads 1");
-              }
-              if (cannotOpenReplicas) {
-                throw new IOException("Input/output error");
-              }
-              if (openTime.isPositive()) {
-                booted.pause(openTime);
-              }
-              FakeStore store = cluster.bug.store(disk, folder, identity);
-              store.mergesFail = () -> unmergeable.contains(folder);
-              store.loads = loads;
-              store.householdsPerSlice = () -> householdsPerSnapshot;
-              store.applying =
-                  bytes -> {
-                    if (applyTimePerByte.isPositive()) {
-                      booted.pause(applyTimePerByte.multipliedBy(bytes));
-                    }
-                  };
-              return store;
-            }),
+            sized(
+                (folder, identity) -> {
+                  if (newerFormat.contains(folder)) {
+                    throw new Refusal(
+                        Reason.MISMATCH, "it has format version 2; this build reads 1");
+                  }
+                  if (cannotOpenReplicas) {
+                    throw new IOException("Input/output error");
+                  }
+                  if (openTime.isPositive()) {
+                    booted.pause(openTime);
+                  }
+                  FakeStore store = cluster.bug.store(disk, folder, identity);
+                  store.mergesFail = () -> unmergeable.contains(folder);
+                  store.loads = loads;
+                  store.householdsPerSlice = () -> householdsPerSnapshot;
+                  store.applying =
+                      bytes -> {
+                        if (applyTimePerByte.isPositive()) {
+                          booted.pause(applyTimePerByte.multipliedBy(bytes));
+                        }
+                      };
+                  return store;
+                }),
             new OtherRoles() {
               @Override
               public boolean ready() {

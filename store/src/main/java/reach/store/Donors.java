@@ -1,9 +1,9 @@
 package reach.store;
 
-import reach.sketch.Household;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.store.details.DetailMender;
 import reach.wire.WireReader;

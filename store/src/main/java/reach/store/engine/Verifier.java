@@ -1,24 +1,23 @@
 package reach.store.engine;
 
-import reach.store.engine.state.View;
-import reach.store.engine.read.History;
-import reach.store.engine.read.ViewReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.Supplier;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.store.HouseholdNumbers;
 import reach.store.PairKeys;
 import reach.store.Scrub;
 import reach.store.SnapshotReader;
+import reach.store.engine.read.History;
+import reach.store.engine.read.ViewReader;
 import reach.store.engine.state.FileCheck;
 import reach.store.engine.state.Folder;
 import reach.store.engine.state.Index;
+import reach.store.engine.state.View;
 import reach.store.engine.state.Views;
 import reach.store.table.SizeTable;
 import reach.store.table.Tables;

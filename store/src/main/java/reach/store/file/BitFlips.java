@@ -3,8 +3,8 @@ package reach.store.file;
 import java.util.Optional;
 import reach.wire.Checksum;
 
-/// Finds one flipped bit from the CRC32C that some bytes should have. The result is a guess: of other
-/// damage, about one case in 2^29 for each byte looks the same.
+/// Finds one flipped bit from the CRC32C that some bytes should have. The result is a guess: of
+/// other damage, about one case in 2^29 for each byte looks the same.
 public final class BitFlips {
   private static final int POLYNOMIAL = 0x82F63B78;
 

@@ -1,7 +1,5 @@
 package reach.store.file;
 
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.io.IOException;
@@ -13,6 +11,8 @@ import java.nio.channels.FileChannel;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import reach.store.Donors;
 import reach.wire.Checksum;
@@ -111,7 +111,8 @@ public final class FramePatcher implements AutoCloseable {
   }
 
   private Found found(long start, long end) {
-    return new Found(start, contentOf(start, end).toArray(JAVA_BYTE), describe(start, end).recorded());
+    return new Found(
+        start, contentOf(start, end).toArray(JAVA_BYTE), describe(start, end).recorded());
   }
 
   /// Writes each damaged frame again, if its content can be had.

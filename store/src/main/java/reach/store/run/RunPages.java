@@ -1,13 +1,13 @@
 package reach.store.run;
 
-import reach.store.file.Frames;
-import reach.store.file.FramePatcher;
-import reach.store.file.BitFlips;
-import reach.base.Refusal;
-import reach.store.file.Disk;
-import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
+import reach.base.Refusal;
+import reach.store.file.BitFlips;
+import reach.store.file.Disk;
+import reach.store.file.FramePatcher;
+import reach.store.file.Frames;
 import reach.store.file.StoreFile;
 
 /// Checks and mends the pages of a run's file without mapping it.
@@ -19,8 +19,8 @@ public final class RunPages {
   }
 
   /// Undoes a flipped bit in each page that has just one, and in the footer. Other damage passes
-  /// for that only if it is all under one of the page's checksums, and then in about one case in 2^29
-  /// for each byte under it.
+  /// for that only if it is all under one of the page's checksums, and then in about one case in
+  /// 2^29 for each byte under it.
   public static void undoFlips(Run run, Disk disk) throws IOException {
     StoreFile file = run.file();
     if (file.path().toFile().length() != run.summary().bytes()) {
@@ -62,7 +62,8 @@ public final class RunPages {
     }
   }
 
-  private static void write(StoreFile file, long offset, byte[] bytes, Disk disk) throws IOException {
+  private static void write(StoreFile file, long offset, byte[] bytes, Disk disk)
+      throws IOException {
     try (Disk.Output out = disk.open(file.path(), offset)) {
       out.write(bytes, bytes.length);
       out.sync();

@@ -1,13 +1,13 @@
 package reach.store.table;
 
-import reach.base.Reason;
-import reach.base.Refusal;
-import java.util.ArrayList;
-import java.util.List;
 import static reach.store.HouseholdNumbers.bucketAt;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.sketch.Households;
 import reach.store.HouseholdNumbers;
 import reach.store.SnapshotReader;

@@ -1,6 +1,5 @@
 package reach.store.engine;
 
-import reach.wire.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -30,6 +29,7 @@ import reach.store.engine.mend.Mender;
 import reach.store.engine.state.Limits;
 import reach.store.record.RecordSource;
 import reach.store.tree.TreeName;
+import reach.wire.FormatLevel;
 
 /// The pairs' days beside a plain model. `-Dstore.seeds=100` searches further.
 class DaysTest {

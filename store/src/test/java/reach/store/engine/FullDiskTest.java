@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.change.Change;
 import reach.change.Days;
 import reach.change.PairBatch;
@@ -76,6 +77,23 @@ class FullDiskTest {
       follow(store, true);
     }
     assertHasRecovered();
+  }
+
+  /// All the changes of a snapshot are kept until it has ended.
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aDeletionNeedsNoMoreRoomThanIsLeft() throws IOException {
+    try (LsmStore store = Stores.open(dir, disk, LIMITS, 1)) {
+      while (disk.usedBytes() < CAPACITY * 7 / 10 && store.applied() == log.size()) {
+        log.add(Stores.randomPairs(log.size(), 500, 500, 5_000, false));
+        follow(store, true);
+      }
+      log.add(SliceFormat.write(new Change.Delete(IntStream.range(0, 5_000).toArray())));
+
+      follow(store, true);
+
+      assertThat(log.size() - store.flushed()).as("snapshots left").isZero();
+    }
   }
 
   /// Applies, flushes and merges as a replica does, until the store gets no further.

@@ -24,7 +24,8 @@ class HouseholdsOnDiskTest {
       }
 
       assertThat(LsmStore.householdsIn(dir, Stores.IDENTITY, 90_000)).isBetween(95_000L, 105_000L);
-      assertThat(LsmStore.householdsIn(dir, Stores.IDENTITY, 900_000)).isBetween(100_000L, 900_000L);
+      assertThat(LsmStore.householdsIn(dir, Stores.IDENTITY, 900_000))
+          .isBetween(100_000L, 900_000L);
     }
   }
 }

@@ -22,7 +22,8 @@ record Expiration(long[] removals, DayRecords dated) {
     for (int i = 0; i < pairs.size; i++) {
       long key = DayRecords.keyOf(pairs.values[i]);
       int update = days.updateOf(key);
-      int known = DayRecords.sets(update) || expire.recovers() ? DayRecords.dayOf(update) : Days.NONE;
+      int known =
+          DayRecords.sets(update) || expire.recovers() ? DayRecords.dayOf(update) : Days.NONE;
       int day = known == Days.NONE ? expire.today() : known;
       if (day <= expire.today() - expire.days()) {
         removals.add(pairs.values[i]);
@@ -31,6 +32,7 @@ record Expiration(long[] removals, DayRecords dated) {
         given.add(DayRecords.set(day));
       }
     }
-    return new Expiration(removals.toArray(), new DayRecords(undated.toArray(), given.toIntArray()));
+    return new Expiration(
+        removals.toArray(), new DayRecords(undated.toArray(), given.toIntArray()));
   }
 }

@@ -13,8 +13,8 @@ import reach.store.record.LittleEndian;
 import reach.store.run.Run;
 import reach.wire.Checksum;
 
-/// No other copy has a store's index, so only a flipped bit in it can be undone. The random names of
-/// its files confirm that the damage was no more.
+/// No other copy has a store's index, so only a flipped bit in it can be undone. The random names
+/// of its files confirm that the damage was no more.
 final class FlippedIndex {
   private FlippedIndex() {}
 
@@ -34,7 +34,8 @@ final class FlippedIndex {
     try {
       // Runs that are not mapped hold nothing that must be released.
       Index index =
-          IndexFormat.read(guess, folder.path(), folder.identity(), new ArrayList<>(), Run::openEvenIfDamaged);
+          IndexFormat.read(
+              guess, folder.path(), folder.identity(), new ArrayList<>(), Run::openEvenIfDamaged);
       return Arrays.equals(IndexFormat.write(index, folder.identity()), guess)
           && index.files().keySet().stream().allMatch(file -> Files.exists(file.path()));
     } catch (IOException | RuntimeException _) {

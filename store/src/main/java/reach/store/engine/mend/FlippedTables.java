@@ -22,8 +22,8 @@ import reach.store.table.TablesFormat;
 /// Undoes a flipped bit in each damaged frame of the saved tables. Copies save theirs at different
 /// times, so no other need have such a frame.
 ///
-/// A household that the guess changes must be known to another copy. The caller must check the counts
-/// against the runs.
+/// A household that the guess changes must be known to another copy. The caller must check the
+/// counts against the runs.
 final class FlippedTables {
   private FlippedTables() {}
 
@@ -55,7 +55,9 @@ final class FlippedTables {
     Optional<Set<Household>> before = householdsIn(damaged, StoreFile.Kind.TABLES);
     // A wrong guess would not make readable a frame that was not.
     return householdsIn(guess, StoreFile.Kind.TABLES)
-        .filter(after -> after.stream().filter(not(before.orElse(after)::contains)).allMatch(donors::know))
+        .filter(
+            after ->
+                after.stream().filter(not(before.orElse(after)::contains)).allMatch(donors::know))
         .isPresent();
   }
 
@@ -73,7 +75,9 @@ final class FlippedTables {
   private static Optional<Set<Household>> householdsIn(byte[] frame, StoreFile.Kind kind) {
     try {
       Households listed =
-          kind == StoreFile.Kind.LOG ? LogFormat.outlineOf(frame).numbered() : TablesFormat.householdsIn(frame);
+          kind == StoreFile.Kind.LOG
+              ? LogFormat.outlineOf(frame).numbered()
+              : TablesFormat.householdsIn(frame);
       return Optional.of(listed.stream().collect(Collectors.toSet()));
     } catch (RuntimeException _) {
       return Optional.empty();

@@ -31,7 +31,12 @@ final class LostLoads {
     for (Flushed flushed : index.history()) {
       long[] records = stagedIn(flushed, name);
       var content =
-          new NewFiles.Content(name, RecordSource.of(records), records.length, Records.maskOf(records), flushed.first() - 1);
+          new NewFiles.Content(
+              name,
+              RecordSource.of(records),
+              records.length,
+              Records.maskOf(records),
+              flushed.first() - 1);
       runs.addAll(created.write(content, new long[0], _ -> null));
     }
     Tree old = index.tree(name);

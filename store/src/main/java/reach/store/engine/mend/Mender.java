@@ -1,17 +1,15 @@
 package reach.store.engine.mend;
 
-import reach.store.run.RunPages;
-import reach.sketch.Household;
-import java.util.Objects;
-import java.util.Arrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -22,6 +20,7 @@ import java.util.stream.Stream;
 import org.apache.commons.io.function.IOFunction;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.sketch.Household;
 import reach.store.Donors;
 import reach.store.details.DetailFile;
 import reach.store.details.DetailFiles;
@@ -47,6 +46,7 @@ import reach.store.record.RadixSort;
 import reach.store.record.RecordSource;
 import reach.store.record.Records;
 import reach.store.run.Run;
+import reach.store.run.RunPages;
 import reach.store.run.RunScan;
 import reach.store.tree.Partition;
 import reach.store.tree.Remains;
@@ -276,7 +276,8 @@ public final class Mender {
     rewriteParts(index.history(), index, failed);
     rewriteParts(index.history().reversed(), index, failed);
     if (!damaged.isEmpty()) {
-      Index next = withRunsRebuilt(withoutNeedlessFiles(withDetailsRebuilt(withTablesGuessed(index))));
+      Index next =
+          withRunsRebuilt(withoutNeedlessFiles(withDetailsRebuilt(withTablesGuessed(index))));
       next.files().keySet().forEach(this::requireSound);
       if (!Objects.equals(next.tables(), index.tables())) {
         Recovery.verify(folder, next);
@@ -380,7 +381,9 @@ public final class Mender {
       }
     }
     for (TreeName name : index.trees().keySet()) {
-      if (name.isStaged() && anyDamaged(index.tree(name).runs().toList()) && LostLoads.isLogged(name, index)) {
+      if (name.isStaged()
+          && anyDamaged(index.tree(name).runs().toList())
+          && LostLoads.isLogged(name, index)) {
         requireRoom(index.tree(name).runs().toList());
         next = next.with(name, LostLoads.fromLogs(name, index, created));
       }

@@ -137,7 +137,16 @@ public record Index(
   }
 
   public Index with(SavedTables newTables) {
-    return new Index(totals, trimmed, cleanThrough, flushedGeneration, newTables, history, active, trees, details);
+    return new Index(
+        totals,
+        trimmed,
+        cleanThrough,
+        flushedGeneration,
+        newTables,
+        history,
+        active,
+        trees,
+        details);
   }
 
   public Index with(DetailFiles newDetails) {

@@ -1,11 +1,11 @@
 package reach.store.engine.mend;
 
-import reach.sketch.Household;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import org.apache.commons.io.function.Uncheck;
+import reach.sketch.Household;
 import reach.store.Donors;
 import reach.store.details.DetailMender;
 import reach.store.engine.Stores;

@@ -30,7 +30,8 @@ import reach.store.engine.state.Limits;
 import reach.store.file.Frames;
 import reach.store.tree.TreeName;
 
-/// Damage to the files that no two copies have alike: the index, the tables and an open load's runs.
+/// Damage to the files that no two copies have alike: the index, the tables and an open load's
+/// runs.
 class UnsharedFilesTest {
   private static final long LOAD = 6;
 
@@ -147,7 +148,8 @@ class UnsharedFilesTest {
     try (LsmStore store = copy.open(2)) {
       store.apply(commit);
       store.verify();
-      assertThat(StoreContract.rowsAt(store, store.applied())).isEqualTo(model.rowsAt(model.applied()));
+      assertThat(StoreContract.rowsAt(store, store.applied()))
+          .isEqualTo(model.rowsAt(model.applied()));
     }
   }
 
@@ -171,6 +173,12 @@ class UnsharedFilesTest {
   }
 
   private static Path stagedRunOf(ClosedCopy copy) throws IOException {
-    return copy.index().tree(TreeName.staged(LOAD, 0)).runs().findFirst().orElseThrow().file().path();
+    return copy.index()
+        .tree(TreeName.staged(LOAD, 0))
+        .runs()
+        .findFirst()
+        .orElseThrow()
+        .file()
+        .path();
   }
 }
