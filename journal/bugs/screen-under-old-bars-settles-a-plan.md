@@ -8,6 +8,7 @@
 
 **Fix.** `Scout` remembers the bars that it has screened. A settled plan lists any rivals outside them, or screens again if they are many.
 A run of random plans then showed the same kind of fault (`bands`, seed 9104, 63%): the screen was of what one pick left, and another took its place. So where single picks are much of the budget, a screen that changes a major pick is repeated, up to twice.
+The finder's control then got 94.5% in one plan of 60. Free picks kept every bar's worth under the price of a larger county that fitted. So a pick that takes a quarter of the money now gets a bar that any larger segment passes if it may fit.
 
 **Tests.** `BudgetTest.aScreenSettlesNothingAboutRivalsThatItDidNotLookAt`, and `PricedMarketTest`.
 

@@ -53,6 +53,9 @@ final class WorthSearch {
   /// So does freeing this share of the money.
   private static final double FREED = 0.02;
 
+  /// A pick that lists at this share of the money gets a bar of its own.
+  private static final double MAJOR_COST = 0.25;
+
   private final PricedGreedy greedy;
   private final Worths worths;
   private final double money;
@@ -246,6 +249,11 @@ final class WorthSearch {
         .map(start -> after(start, slots - start.picks(), negligible))
         .max(Comparator.comparingDouble(Bar::worth))
         .ifPresent(bars::add);
+    // Where one pick takes much of the money, a larger one that fits may beat it at any price.
+    best.steps().stream()
+        .max(Comparator.comparingDouble(step -> step.gain() * step.price()))
+        .filter(step -> step.gain() * step.price() > MAJOR_COST * money)
+        .ifPresent(step -> bars.add(new Bar(Double.POSITIVE_INFINITY, step.gain(), money, 1)));
     if (greedy.isShared()) {
       bars.addAll(sharedBars(bars.getFirst(), negligible / slots));
     }
