@@ -322,6 +322,10 @@ final class LocalCluster implements AutoCloseable {
     Shell.run("sh", "-c", "kill -" + signal + " " + pid);
   }
 
+  long pid(String name) {
+    return node(name).pid;
+  }
+
   /// Checks the command line too, because a dead node's pid may have gone to another program.
   private Optional<ProcessHandle> process(String name) {
     return ProcessHandle.of(node(name).pid)

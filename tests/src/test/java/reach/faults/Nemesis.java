@@ -97,11 +97,15 @@ final class Nemesis {
   }
 
   private void recordSolvers(List<String> restarting) {
+    recordSolvers(workload.history().now(), restarting);
+  }
+
+  private void recordSolvers(long time, List<String> restarting) {
     Map<String, Integer> byUrl =
         cluster.withRole("gateway").stream()
             .filter(node -> !restarting.contains(node))
             .collect(toMap(cluster::url, node -> solvers.getOrDefault(node, firstSolver)));
-    workload.history().add(new Event.Solvers(workload.history().now(), byUrl));
+    workload.history().add(new Event.Solvers(time, byUrl));
   }
 
   /// Moves the cluster to the formats of the build that all its nodes run.
@@ -117,10 +121,25 @@ final class Nemesis {
     roll(first, cluster.names());
     for (String node : cluster.names()) {
       roll(next, List.of(node));
-      play(mishaps.get(seeds.nextInt(mishaps.size())));
+      playInARoll(mishaps.get(seeds.nextInt(mishaps.size())));
     }
     raiseLevel();
     workload.history().add(new Event.Roll(start, workload.history().now()));
+  }
+
+  /// A gateway that the mishap restarts comes back on the next release, ahead of its turn.
+  private void playInARoll(Mishap mishap) throws Exception {
+    long start = workload.history().now();
+    Map<String, Long> older =
+        cluster.withRole("gateway").stream()
+            .filter(node -> Integer.valueOf(firstSolver).equals(solvers.get(node)))
+            .collect(toMap(node -> node, cluster::pid));
+    play(mishap);
+    List<String> restarted =
+        older.keySet().stream().filter(node -> cluster.pid(node) != older.get(node)).toList();
+    recordSolvers(start, restarted);
+    restarted.forEach(node -> solvers.put(node, firstSolver + 1));
+    recordSolvers(List.of());
   }
 
   void replaceVoter(VoterFaults.Twist twist) throws Exception {
