@@ -80,7 +80,7 @@ public final class ConfigureCommand implements Callable<Integer> {
   @Option(
       names = "--reissue-days",
       paramLabel = "DAYS",
-      description = "Give every node a new certificate that lasts this long.")
+      description = "Give every node a new certificate that lasts this long, as later ones then do.")
   private @Nullable Integer reissueDays;
 
   @Option(
@@ -140,7 +140,7 @@ public final class ConfigureCommand implements Callable<Integer> {
         pods.write(
             dir,
             blueprint,
-            reissueDays == null ? Authority.LIFETIME : Duration.ofDays(reissueDays));
+            folder.certificateLifetime(blueprint));
         spec.commandLine()
             .getOut()
             .printf("Make the pods' Secret from %s, as docs/kubernetes.md shows.%n", pods.dir());

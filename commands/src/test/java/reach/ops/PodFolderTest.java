@@ -1,5 +1,10 @@
 package reach.ops;
 
+import reach.cluster.Credentials;
+import java.util.List;
+import java.time.Instant;
+import static org.assertj.core.api.Assertions.within;
+import static java.time.temporal.ChronoUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +46,20 @@ class PodFolderTest {
         .content()
         .contains("MaxRAMPercentage=50.0")
         .doesNotContain("-Xmx");
+  }
+
+  @Test
+  void laterCertificatesLastAsLongAsTheReissuedOnes() throws IOException {
+    String grown = FIRST + "store-0.nodes.ads.svc shard\n";
+    configure(FIRST, "--kubernetes", "--reissue-days", "365").succeeded();
+
+    for (String option : List.of("--kubernetes", "--new-authority")) {
+      configure(grown, option).succeeded();
+      for (String secrets : List.of("prod/pods", "prod/nodes/store-0.nodes.ads.svc/secrets")) {
+        assertThat(Credentials.ofNode(temp.resolve(secrets)).expiry())
+            .isCloseTo(Instant.now().plus(365, DAYS), within(1, DAYS));
+      }
+    }
   }
 
   @Test

@@ -1,5 +1,8 @@
 package reach.cluster;
 
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -102,6 +105,16 @@ public final class Authority {
       return new Authority(new JcaX509CertificateHolder(own.chain().getFirst()), own.key(), token);
     } catch (CertificateEncodingException e) {
       throw new IOException("ca.pem cannot be used", e);
+    }
+  }
+
+  /// How long the certificate in a node's secrets was made to last, even if it has expired.
+  public static Duration lifetimeIn(Path secrets) throws IOException {
+    try (var in = Files.newInputStream(secrets.resolve("node.pem"))) {
+      var issued = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+      return Duration.between(issued.getNotBefore().toInstant(), issued.getNotAfter().toInstant()).minus(CLOCK_SKEW);
+    } catch (CertificateException e) {
+      throw new IOException(secrets.resolve("node.pem") + " cannot be used", e);
     }
   }
 

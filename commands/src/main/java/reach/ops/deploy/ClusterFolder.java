@@ -112,7 +112,20 @@ public final class ClusterFolder {
     String founders =
         Json.MAPPER.writeValueAsString(
             new NodeFile.Founders(NodeFile.VERSION, blueprint.founders(), blueprint.added()));
-    missing.parallelStream().forEach(member -> buildNode(member, blueprint, authority, founders));
+    Duration lifetime = certificateLifetime(blueprint);
+    missing.parallelStream().forEach(member -> buildNode(member, blueprint, authority, lifetime, founders));
+  }
+
+  /// How long new certificates last: as long as those of the last [#reissue]. The oldest node's
+  /// shows that, also in a folder that an earlier release made.
+  public Duration certificateLifetime(Blueprint blueprint) throws IOException {
+    for (Member member : blueprint.members()) {
+      Path secrets = node(member).resolve(SECRETS);
+      if (Files.exists(secrets.resolve("node.pem"))) {
+        return Authority.lifetimeIn(secrets);
+      }
+    }
+    return Authority.LIFETIME;
   }
 
   /// Gives every node a new key and certificate, from the same authority.
@@ -126,9 +139,10 @@ public final class ClusterFolder {
   /// Replaces every secret, so that none of the earlier ones is accepted. Safe to repeat.
   public void replaceAuthority(Blueprint blueprint) throws IOException {
     Authority authority = Authority.replacement(blueprint.clusterId());
+    Duration lifetime = certificateLifetime(blueprint);
     authority.save(dir);
     for (Member member : blueprint.members()) {
-      authority.issue(member.name(), member.host(), node(member).resolve(SECRETS));
+      authority.issue(member.name(), List.of(member.host()), node(member).resolve(SECRETS), lifetime);
     }
   }
 
@@ -197,7 +211,7 @@ public final class ClusterFolder {
     Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwx------"));
   }
 
-  private void buildNode(Member member, Blueprint blueprint, Authority authority, String founders) {
+  private void buildNode(Member member, Blueprint blueprint, Authority authority, Duration lifetime, String founders) {
     NodeFile settings =
         new NodeFile(
             NodeFile.VERSION,
@@ -214,7 +228,7 @@ public final class ClusterFolder {
     try {
       Path folder = OwnFiles.createFolder(node(member));
       OwnFiles.createFolder(folder.resolve(DATA));
-      authority.issue(member.name(), member.host(), folder.resolve(SECRETS));
+      authority.issue(member.name(), List.of(member.host()), folder.resolve(SECRETS), lifetime);
       OwnFiles.write(folder.resolve(JvmOptions.NAME), JvmOptions.of(member, blueprint));
       OwnFiles.write(folder.resolve(NodeFile.FOUNDERS_NAME), founders + "\n");
       // Last, because it marks the folder as complete.
