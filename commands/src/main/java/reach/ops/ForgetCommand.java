@@ -1,5 +1,6 @@
 package reach.ops;
 
+import reach.ops.deploy.PodFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,7 +37,8 @@ public final class ForgetCommand implements Callable<Integer> {
       client.forget(name);
     }
     Path dir = connection.dir();
-    if (dir != null && ClusterFolder.holdsCluster(dir)) {
+    // A pod's Secret is only a read-only copy.
+    if (dir != null && ClusterFolder.holdsCluster(dir) && !new PodFolder(dir).exists()) {
       dropFrom(ClusterFolder.existing(dir));
     }
     spec.commandLine().getOut().printf("%s is forgotten.%n", name);

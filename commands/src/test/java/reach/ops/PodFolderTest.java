@@ -1,5 +1,10 @@
 package reach.ops;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
 import reach.cluster.Credentials;
 import java.util.List;
 import java.time.Instant;
@@ -60,6 +65,22 @@ class PodFolderTest {
             .isCloseTo(Instant.now().plus(365, DAYS), within(1, DAYS));
       }
     }
+  }
+
+  @Test
+  void forgetWritesNothingIntoTheSecret() throws IOException {
+    configure(FIRST + "store-0.nodes.ads.svc shard\n", "--kubernetes").succeeded();
+    Path secret = temp.resolve("prod/pods");
+    var gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    gateway.createContext("/", HttpHandlers.of(200, new Headers(), "{\"mark\": 1}"));
+    gateway.start();
+    try {
+      String url = "http://127.0.0.1:" + gateway.getAddress().getPort();
+      Outcome.of("forget", "store-0.nodes.ads.svc", "--dir", secret, "--url", url).succeeded();
+    } finally {
+      gateway.stop(0);
+    }
+    assertThat(secret).isDirectoryNotContaining("glob:**/{lock,forgotten}");
   }
 
   @Test

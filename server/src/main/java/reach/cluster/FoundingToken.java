@@ -1,5 +1,6 @@
 package reach.cluster;
 
+import reach.base.Refusal;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
@@ -12,10 +13,12 @@ public final class FoundingToken {
   /// Monitors keep the metrics token across upgrades, so this must never change.
   private static final String METRICS_LABEL = "reach metrics token";
 
+  private final Path folder;
   private final String secret;
   private final String metricsToken;
 
-  private FoundingToken(String secret) {
+  private FoundingToken(Path folder, String secret) {
+    this.folder = folder;
     this.secret = secret;
     metricsToken = Secrets.derive(secret, METRICS_LABEL);
   }
@@ -25,7 +28,7 @@ public final class FoundingToken {
     Path file = folder.resolve("token");
     String token = Files.readString(file).strip();
     require(!token.isEmpty(), file + " is empty");
-    return new FoundingToken(token);
+    return new FoundingToken(folder, token);
   }
 
   /// The secret that may only read metrics. The founding token cannot be worked out from it.
@@ -35,6 +38,15 @@ public final class FoundingToken {
 
   public boolean is(String offered) {
     return Secrets.match(offered, secret);
+  }
+
+  /// Whether the file holds this token now, so that it will be the founding one after a restart.
+  public boolean isNext(String offered) {
+    try {
+      return read(folder).is(offered);
+    } catch (IOException | Refusal _) {
+      return false;
+    }
   }
 
   public boolean isMetricsToken(String offered) {

@@ -99,8 +99,14 @@ record Access(FoundingToken foundingToken, IssuedSecrets tags, Authenticator tok
       }
       return Caller.UNLIMITED;
     }
+    Optional<Token> issued = find(secret, deadline);
+    // The roll that replaces the founding token asks for the status before this gateway restarts.
+    if (issued.isEmpty() && right == Right.STATUS && foundingToken.isNext(secret)) {
+      onName.accept("(founding)");
+      return Caller.UNLIMITED;
+    }
     Token token =
-        find(secret, deadline)
+        issued
             .orElseThrow(
                 () ->
                     new Refusal(

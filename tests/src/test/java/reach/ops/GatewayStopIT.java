@@ -1,5 +1,7 @@
 package reach.ops;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -13,12 +15,18 @@ import reach.client.ReachClient;
 import reach.faults.TestPorts;
 import reach.ops.deploy.NodeProcesses;
 
-/// One of two gateways is restarted, as in a roll.
+/// One of two gateways is restarted, as in the roll that replaces the founding token.
 class GatewayStopIT extends WithCluster {
   @Test
   void aBegunRequestIsAnsweredAndTheStatusFailsUntilTheGatewayServesAgain() throws Exception {
     up("--nodes", 2, "--port", TestPorts.reserve()).succeeded();
     ingest("early");
+    for (Path secrets : List.of(dir(), node(0).resolve("secrets"), node(1).resolve("secrets"))) {
+      Files.writeString(secrets.resolve("token"), "the-next-founding-token\n");
+    }
+    assertThat(get(0, "/v1/status").statusCode()).isEqualTo(200);
+    assertThat(get(0, "/v1/status", "another-token").statusCode()).isEqualTo(401);
+    assertThat(get(0, "/v1/tokens").statusCode()).isEqualTo(401);
     List<URI> urls = folder().blueprint().urls();
     ProcessHandle process = NodeProcesses.running().get(node(1));
     try (var other = new ReachClient(urls.subList(0, 1), folder().token());

@@ -77,8 +77,9 @@ public record PodFolder(Path dir) {
     }
   }
 
+  /// Whether the folder is one of these. A cluster's own has no node's certificate.
   public boolean exists() {
-    return Files.exists(dir.resolve(BLUEPRINT));
+    return Files.exists(dir.resolve(BLUEPRINT)) && Files.exists(dir.resolve("node.pem"));
   }
 
   /// Writes it anew from the folder of its cluster.
