@@ -1,5 +1,8 @@
 package reach.control;
 
+import reach.wire.FormatLevel;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +28,7 @@ final class BlockCopies {
 
   /// Only a node that has all its blocks is given more, so copying goes at the nodes' own pace.
   ///
-  /// @param gone the log nodes that have been silent, or short of blocks, for `dead_seconds`
+  /// @param gone the log nodes that have been silent, short of blocks or draining for `dead_seconds`
   static List<NewHolder> plan(Observation observation, Set<String> gone) {
     Layout layout = observation.layout();
     List<Member> targets =
@@ -60,6 +63,36 @@ final class BlockCopies {
     var others = targets.stream().filter(node -> !holders.contains(node.name())).toList();
     var apart = others.stream().filter(node -> !layout.sharesDomain(node, left)).toList();
     return apart.isEmpty() && left.size() < wanted ? others : apart;
+  }
+
+  /// The draining nodes that still hold blocks, since truncation has not emptied them in time.
+  static List<String> lingering(Observation observation, Set<String> gone) {
+    return gone.stream()
+        .filter(observation.layout()::isDraining)
+        .filter(node -> holdersWith(node, observation).findAny().isPresent())
+        .toList();
+  }
+
+  /// Whether every block of a node has all its copies on nodes that stay.
+  static boolean canRelease(String node, Observation observation) {
+    Layout layout = observation.layout();
+    long epoch = observation.progress().epoch();
+    Set<String> complete =
+        layout.ring(Role.LOG).stream()
+            .map(Member::name)
+            .filter(observation::keepsBlocks)
+            .filter(each -> observation.log(each).orElseThrow().auditedEpoch() >= epoch)
+            .collect(Collectors.toSet());
+    int wanted = layout.copies(Role.LOG);
+    return layout.view().level() >= FormatLevel.SECOND
+        && holdersWith(node, observation)
+            .allMatch(holders -> holders.stream().filter(complete::contains).count() >= wanted);
+  }
+
+  private static Stream<List<String>> holdersWith(String node, Observation observation) {
+    return observation.manifest().log().blocks().stream()
+        .map(Block::holders)
+        .filter(holders -> holders.contains(node));
   }
 
   static int missing(Observation observation) {

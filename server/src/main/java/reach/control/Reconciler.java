@@ -104,7 +104,10 @@ final class Reconciler {
 
     List<Member> logs = nodes.stream().filter(node -> node.has(Role.LOG)).toList();
     Set<String> silent = silentLogs.update(logs, answers::containsKey);
-    var holders = BlockCopies.plan(observation, goneLogs.update(logs, observation::keepsBlocks));
+    Set<String> leaving =
+        goneLogs.update(logs, node -> observation.keepsBlocks(node) && !state.layout().isDraining(node));
+    var holders = BlockCopies.plan(observation, leaving);
+    List<String> lingering = BlockCopies.lingering(observation, leaving);
     Capacity.Verdict room = capacity.update(observation);
     Set<String> gone = goneShards.update(nodes, observation::hasWorkingShardDisk);
     ages.update(state.progress());
@@ -115,7 +118,8 @@ final class Reconciler {
     ClusterStatus status =
         Statuses.of(host.config(), observation, !moves.isEmpty(), unservable)
             .withWarnings(room.warnings())
-            .withWarnings(lag.warnings());
+            .withWarnings(lag.warnings())
+.withWarnings(lingering.stream().map(Reconciler::stillHoldsBlocks).toList());
     retired.update(status);
     statusLog.update(status, observation);
     last =
@@ -143,13 +147,24 @@ final class Reconciler {
     if (purged > 0) {
       commit(new Command.MarkPurged(state.progress().epoch(), purged));
     }
-    if (!holders.isEmpty()) {
-      commit(new Command.AddHolders(holders));
-    }
     if (!moves.isEmpty() && commit(new Command.Place(state.progress().epoch(), moves))) {
       LOG.info("Placed {}", moves);
     }
+    if (!holders.isEmpty()) {
+      commit(new Command.AddHolders(holders));
+    }
+    lingering.stream()
+        .filter(node -> BlockCopies.canRelease(node, observation))
+        .findFirst()
+        .ifPresent(node -> commit(new Command.ReleaseBlocks(state.progress().epoch(), node, state.progress().snapshot())));
     return status;
+  }
+
+  private static String stillHoldsBlocks(String node) {
+    return "The drain of %s waits for blocks that a replica still needs, since it is down or behind. %s"
+        .formatted(node, FormatLevel.current() >= FormatLevel.SECOND
+            ? "It ends once other log nodes have copied them."
+            : "It ends once the replica has them, or after `reach upgrade`.");
   }
 
   /// A stray replica proves a loss, and an operator is about to move that proof away.

@@ -29,6 +29,10 @@ public record Block(BlockId id, int checksum, int bytes, List<String> holders) {
         id, checksum, bytes, Stream.concat(holders.stream(), Stream.of(node)).distinct().toList());
   }
 
+  public Block withoutHolder(String node) {
+    return new Block(id, checksum, bytes, holders.stream().filter(each -> !each.equals(node)).toList());
+  }
+
   public static void writeAll(List<Block> blocks, WireWriter out) {
     out.writeVarint(blocks.size());
     for (Block block : blocks) {

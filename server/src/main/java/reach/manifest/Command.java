@@ -163,8 +163,13 @@ public sealed interface Command {
   /// Changes where groups live, unless a boot or a placement has changed since `epoch`.
   record Place(long epoch, List<Move> moves) implements Command {}
 
-  /// Makes more log nodes keep blocks. Holders are never removed, so no copy is given up early.
+  /// Makes more log nodes keep blocks. From level 8 on it raises the epoch, so that a log node's
+  /// audit shows whether it knew of these.
   record AddHolders(List<NewHolder> holders) implements Command {}
+
+  /// Takes a draining node off the holders of the blocks through a snapshot, unless a boot, a
+  /// placement or a holder has changed since `epoch`. It is sent from level 8 on.
+  record ReleaseBlocks(long epoch, String node, long through) implements Command {}
 
   /// Drains a node. Release 0.3.0 stored it; [SetDraining] is sent instead.
   record Drain(String node) implements Command {}

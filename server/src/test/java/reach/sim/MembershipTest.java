@@ -1,5 +1,6 @@
 package reach.sim;
 
+import reach.wire.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.sim.ScenarioTest.files;
@@ -20,6 +21,30 @@ import reach.sim.Cluster.Shape;
 class MembershipTest {
   /// n0-n3 keep blocks, and n3-n6 keep replicas.
   private static final Shape FOUR_OF_EACH = new Shape(7, 3, 4, 4, 1, 2, 7);
+
+  @Test
+  void everyFirstLogNodeIsDrainedWhileAReplicaIsDownAndItStillGetsTheBlocks() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    play(
+        new Shape(10, 1, 7, 3, 1, 1, 10),
+        cluster -> {
+          SimNode down = cluster.node("n9");
+          down.kill();
+          cluster.onGateway(cluster.clients::ingest);
+          var first = cluster.named(cluster.raft.truth.state().log().blocks().getLast().holders());
+          first.forEach(node -> Operator.drain(cluster, node));
+
+          cluster.network.slowness.put("log.read", Duration.ofHours(1));
+          cluster.passSeconds(3 * Cluster.DEAD_SECONDS);
+          assertThat(cluster.status().nodes()).noneMatch(n -> n.drained());
+          assertThat(cluster.status().warnings()).anyMatch(each -> each.startsWith("The drain of"));
+          cluster.network.slowness.clear();
+
+          cluster.await("the drains", () -> cluster.status().nodes().stream().filter(n -> n.drained()).count() == 3);
+          first.stream().filter(node -> !cluster.voters().contains(node)).forEach(SimNode::kill);
+          down.start();
+        });
+  }
 
   @Test
   void aDrainThatLeavesTooFewLiveNodesIsRefused() {

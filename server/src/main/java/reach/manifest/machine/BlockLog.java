@@ -213,6 +213,13 @@ public final class BlockLog {
     }
   }
 
+  void release(String node, long through) {
+    for (long snapshot : heldBy(node).longStream().filter(each -> each <= through).toArray()) {
+      blocks.set(Slot.countThrough(slots, snapshot) - 1, at(snapshot).withoutHolder(node));
+      heldBy(node).remove(snapshot);
+    }
+  }
+
   /// The blocks that a node should keep, apart from some, oldest first.
   List<Audit.Missing> missingFrom(String node, Set<BlockId> sound) {
     return held.getOrDefault(node, LongSet.of())

@@ -410,8 +410,17 @@ public final class ManifestMachine implements StateMachine {
         change(ViewChanges.place(layout.view(), moves));
         epoch++;
       }
-      case Command.AddHolders(var holders) ->
-          holders.forEach(holder -> log.addHolder(holder.snapshot(), holder.node()));
+      case Command.AddHolders(var holders) -> {
+        holders.forEach(holder -> log.addHolder(holder.snapshot(), holder.node()));
+        if (isRaised()) {
+          epoch++;
+        }
+      }
+      case Command.ReleaseBlocks(long decidedOn, String node, long through) -> {
+        expectEpoch(decidedOn);
+        log.release(node, through);
+        epoch++;
+      }
       case Command.ChangeVoters(long decidedOn, var add, var remove) ->
           changeVoters(decidedOn, add, remove);
       case Command.StepVoters(long version) -> {
