@@ -1,5 +1,6 @@
 package reach.control;
 
+import reach.runtime.Broadcast;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ import reach.wire.FormatLevel;
 /// @param lostThrough see [Observation#copyInsteadThrough]
 record Heartbeat(
     Bulletin bulletin, long boot, List<Integer> deletableGroups, long lostThrough, Totals totals) {
-  static final String METHOD = "control.heartbeat";
+  static final String METHOD = Broadcast.HEARTBEAT;
 
   /// Figures for the whole cluster, which every node exports as metrics.
   record Totals(

@@ -1,5 +1,8 @@
 package reach.log;
 
+import reach.rpc.Refusals;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.List;
 import reach.base.Deadline;
@@ -32,6 +35,7 @@ final class TailFollower implements AutoCloseable {
   /// Whether nothing has been answered since a poll of the deputies failed.
   private boolean failing;
 
+  private @Nullable Member polledLeader;
   private Deadline nextLookUp;
 
   /// Until when this node can vouch that the log has nothing newer. Its own idle polls renew that.
@@ -81,12 +85,13 @@ final class TailFollower implements AutoCloseable {
 
   private BlockPage poll(long after) {
     if (ownDeputies.isEmpty() || (calls.areGivenUp() && !nextLookUp.passed())) {
-      return poll(manifest.leaderFirst(), BlockPage.POLL_METHOD, Timing.LEADER_HEDGE_DELAY, after);
+      return pollLeader(after);
     }
     if (!failing && !calls.areGivenUp()) {
       long begun = host.scheduler().clock().nanos();
       try {
-        return poll(ownDeputies, BlockPage.DEPUTY_POLL_METHOD, Timing.RELAY_HEDGE_DELAY, after);
+        LongPoll poll = longPoll(BlockPage.DEPUTY_POLL_METHOD, Timing.RELAY_HEDGE_DELAY, after);
+return BlockPage.fromBytes(host.hedger().awaitPoll(ownDeputies, poll));
       } catch (Refusal _) {
         calls.waitedSince(BlockPage.DEPUTY_METHOD, begun);
         failing = true;
@@ -100,15 +105,39 @@ final class TailFollower implements AutoCloseable {
     return page;
   }
 
-  private BlockPage poll(List<Member> servers, String method, Duration delay, long after) {
-    var poll =
-        new LongPoll(
+  /// At a leader that is paused, silence looks like an idle log. So the poll moves as soon as a
+  /// heartbeat names another, and to that one alone, since the hedger would prefer the old.
+  private BlockPage pollLeader(long after) {
+    LongPoll poll = longPoll(BlockPage.POLL_METHOD, Timing.LEADER_HEDGE_DELAY, after);
+    while (true) {
+      CompletableFuture<?> news = manifest.nextBulletin();
+      List<Member> voters = manifest.leaderFirst();
+      Member leader = voters.getFirst();
+      boolean isNew = polledLeader != null && !polledLeader.equals(leader);
+      polledLeader = leader;
+      var servers = voters.stream().limit(isNew ? 1 : voters.size()).map(Member::rpc).toList();
+      CompletableFuture<byte[]> reply = host.hedger().poll(() -> servers, poll);
+      try {
+        while (!reply.isDone() && manifest.leaderFirst().getFirst().equals(leader)) {
+          host.scheduler().await(CompletableFuture.anyOf(reply, news), LongPoll.HOLD);
+          news = manifest.nextBulletin();
+        }
+        if (reply.isDone()) {
+          return BlockPage.fromBytes(Refusals.await(reply));
+        }
+      } finally {
+        reply.cancel(false);
+      }
+    }
+  }
+
+  private LongPoll longPoll(String method, Duration delay, long after) {
+    return new LongPoll(
             method,
             after,
             manifest.newest(),
             wanted -> Versioned.write(new BlockPage.Poll(after, wanted)),
             delay);
-    return BlockPage.fromBytes(host.hedger().awaitPoll(servers, poll));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package reach.runtime;
 
+import java.util.Set;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,9 @@ import reach.wire.WireWriter;
 /// Nodes that one deputy does not reach are left to the next. The caller then asks the rest itself:
 /// all if they are few, and otherwise those that both deputies keep failing to reach.
 public final class Broadcast {
+  /// The one method that is called again and again, so that a round can do without a late answer.
+  public static final String HEARTBEAT = "control.heartbeat";
+
   private static final String RELAY = "broadcast.relay";
   private static final int VERSION = 1;
   private static final int FEW = 32;
@@ -45,6 +49,9 @@ public final class Broadcast {
   /// The nodes that their deputies last failed to reach, and until when those are trusted all the
   /// same. It goes by node, since a deputy that answers may still be cut off from its nodes.
   private final Map<String, Deadline> unreached = new ConcurrentHashMap<>();
+
+  /// See [#gather].
+  private final Set<String> silent = ConcurrentHashMap.newKeySet();
 
   /// Use one instance for repeated broadcasts. It takes several to learn that a deputy is gone.
   public Broadcast(Host host) {
@@ -77,7 +84,7 @@ public final class Broadcast {
           .map(Member::name)
           .forEach(missing::remove);
     }
-    replies.putAll(gather(host, method, List.copyOf(missing.values()), timeout(missing.size())));
+    replies.putAll(gather(host, method, List.copyOf(missing.values()), timeout(missing.size()), silent));
     var answers = new HashMap<String, T>();
     replies.forEach(
         (node, reply) -> {
@@ -92,7 +99,8 @@ public final class Broadcast {
 
   /// Lets this node pass on broadcasts for others, over the host's transport.
   public static void relay(Host host) {
-    host.transport().serve(RELAY, (request, _) -> relay(host, request));
+    Set<String> silent = ConcurrentHashMap.newKeySet();
+    host.transport().serve(RELAY, (request, _) -> relay(host, request, silent));
   }
 
   private boolean isLeftToDeputies(Member node) {
@@ -117,7 +125,7 @@ public final class Broadcast {
     var calls = new ArrayList<Call>();
     shares.forEach((to, share) -> calls.add(new Call(to.name(), to.rpc(), encode(method, share))));
     int largest = shares.values().stream().mapToInt(List::size).max().orElse(0);
-    Map<String, byte[]> heard = gather(host, RELAY, calls, timeout(largest).plus(RELAY_GRACE));
+    Map<String, byte[]> heard = gather(host, RELAY, calls, timeout(largest).plus(RELAY_GRACE), silent);
     var replies = new HashMap<String, byte[]>();
     for (byte[] reply : heard.values()) {
       for (WireReader in = reader(reply); in.hasMore(); ) {
@@ -139,7 +147,7 @@ public final class Broadcast {
     return out.toBytes();
   }
 
-  private static byte[] relay(Host host, byte[] request) {
+  private static byte[] relay(Host host, byte[] request, Set<String> silent) {
     WireReader in = reader(request);
     String method = in.readText();
     var calls = new ArrayList<Call>();
@@ -148,7 +156,7 @@ public final class Broadcast {
       calls.add(new Call(node, new Address(in.readText(), in.readInt(), node), in.readBytes()));
     }
     WireWriter out = writer();
-    gather(host, method, calls, timeout(calls.size()))
+    gather(host, method, calls, timeout(calls.size()), silent)
         .forEach(
             (node, reply) -> {
               out.writeText(node);
@@ -157,8 +165,10 @@ public final class Broadcast {
     return out.toBytes();
   }
 
+  /// @param silent the nodes that have answered no heartbeat since they missed one. They are still
+  ///   called, but awaited only briefly, or one paused node would make all the others' news old.
   private static Map<String, byte[]> gather(
-      Host host, String method, List<Call> calls, Duration timeout) {
+      Host host, String method, List<Call> calls, Duration timeout, Set<String> silent) {
     Deadline deadline = host.scheduler().after(timeout);
     var open = new LinkedHashMap<String, CompletableFuture<byte[]>>();
     for (Call call : calls) {
@@ -169,12 +179,23 @@ public final class Broadcast {
       }
     }
     var replies = new LinkedHashMap<String, byte[]>();
+    boolean repeated = method.equals(HEARTBEAT);
+    Deadline brief = deadline.atMost(Timing.LEADER_HEDGE_DELAY);
     open.forEach(
         (node, call) -> {
+          if (repeated && silent.contains(node)) {
+            var _ = call.thenRun(() -> silent.remove(node));
+            if (!host.scheduler().await(call, brief.remaining())) {
+              return;
+            }
+          }
           try {
             replies.put(node, host.scheduler().get(call, deadline, node));
-          } catch (Refusal silent) {
+          } catch (Refusal _) {
             call.cancel(false);
+            if (repeated && deadline.passed()) {
+              silent.add(node);
+            }
           }
         });
     return replies;
