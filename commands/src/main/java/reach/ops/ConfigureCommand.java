@@ -80,7 +80,8 @@ public final class ConfigureCommand implements Callable<Integer> {
   @Option(
       names = "--reissue-days",
       paramLabel = "DAYS",
-      description = "Give every node a new certificate that lasts this long, as later ones then do.")
+      description =
+          "Give every node a new certificate that lasts this long, as later ones then do.")
   private @Nullable Integer reissueDays;
 
   @Option(
@@ -137,10 +138,7 @@ public final class ConfigureCommand implements Callable<Integer> {
           .forEach(warning -> spec.commandLine().getErr().println("warning: " + warning));
       report(blueprint);
       if (kubernetes) {
-        pods.write(
-            dir,
-            blueprint,
-            folder.certificateLifetime(blueprint));
+        pods.write(dir, blueprint, folder.certificateLifetime(blueprint));
         spec.commandLine()
             .getOut()
             .printf("Make the pods' Secret from %s, as docs/kubernetes.md shows.%n", pods.dir());

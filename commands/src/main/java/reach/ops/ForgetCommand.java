@@ -1,6 +1,5 @@
 package reach.ops;
 
-import reach.ops.deploy.PodFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +15,7 @@ import reach.cluster.Member;
 import reach.ops.blueprint.Blueprint;
 import reach.ops.deploy.ClusterFolder;
 import reach.ops.deploy.NodeProcesses;
+import reach.ops.deploy.PodFolder;
 
 /// `reach forget`.
 @Command(

@@ -1,8 +1,5 @@
 package reach.cluster;
 
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -15,6 +12,9 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.CertificateEncodingException;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -111,8 +111,10 @@ public final class Authority {
   /// How long the certificate in a node's secrets was made to last, even if it has expired.
   public static Duration lifetimeIn(Path secrets) throws IOException {
     try (var in = Files.newInputStream(secrets.resolve("node.pem"))) {
-      var issued = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
-      return Duration.between(issued.getNotBefore().toInstant(), issued.getNotAfter().toInstant()).minus(CLOCK_SKEW);
+      var issued =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+      return Duration.between(issued.getNotBefore().toInstant(), issued.getNotAfter().toInstant())
+          .minus(CLOCK_SKEW);
     } catch (CertificateException e) {
       throw new IOException(secrets.resolve("node.pem") + " cannot be used", e);
     }

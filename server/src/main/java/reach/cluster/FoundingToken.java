@@ -1,11 +1,11 @@
 package reach.cluster;
 
-import reach.base.Refusal;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import reach.base.Refusal;
 
 /// The operator's token that a cluster is made with, and the metrics token that follows from it.
 /// Every node has both, so they need no catalog.

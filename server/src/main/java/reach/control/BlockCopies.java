@@ -1,12 +1,11 @@
 package reach.control;
 
-import reach.wire.FormatLevel;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.log.LogNode;
@@ -14,6 +13,7 @@ import reach.manifest.Block;
 import reach.manifest.BlockPage;
 import reach.manifest.Command.NewHolder;
 import reach.manifest.Layout;
+import reach.wire.FormatLevel;
 
 /// Counts the blocks' missing copies, and finds new holders for blocks that are on log nodes that
 /// are gone, or in too few failure domains.
@@ -28,7 +28,8 @@ final class BlockCopies {
 
   /// Only a node that has all its blocks is given more, so copying goes at the nodes' own pace.
   ///
-  /// @param gone the log nodes that have been silent, short of blocks or draining for `dead_seconds`
+  /// @param gone the log nodes that have been silent, short of blocks or draining for
+  ///   `dead_seconds`
   static List<NewHolder> plan(Observation observation, Set<String> gone) {
     Layout layout = observation.layout();
     List<Member> targets =

@@ -1,11 +1,11 @@
 package reach.control;
 
-import reach.runtime.Broadcast;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reach.log.LogNode;
 import reach.manifest.Bulletin;
+import reach.runtime.Broadcast;
 import reach.shard.ShardReport;
 import reach.sketch.SketchSpec;
 import reach.wire.FormatLevel;

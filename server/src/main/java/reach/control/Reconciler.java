@@ -105,7 +105,8 @@ final class Reconciler {
     List<Member> logs = nodes.stream().filter(node -> node.has(Role.LOG)).toList();
     Set<String> silent = silentLogs.update(logs, answers::containsKey);
     Set<String> leaving =
-        goneLogs.update(logs, node -> observation.keepsBlocks(node) && !state.layout().isDraining(node));
+        goneLogs.update(
+            logs, node -> observation.keepsBlocks(node) && !state.layout().isDraining(node));
     var holders = BlockCopies.plan(observation, leaving);
     List<String> lingering = BlockCopies.lingering(observation, leaving);
     Capacity.Verdict room = capacity.update(observation);
@@ -119,7 +120,7 @@ final class Reconciler {
         Statuses.of(host.config(), observation, !moves.isEmpty(), unservable)
             .withWarnings(room.warnings())
             .withWarnings(lag.warnings())
-.withWarnings(lingering.stream().map(Reconciler::stillHoldsBlocks).toList());
+            .withWarnings(lingering.stream().map(Reconciler::stillHoldsBlocks).toList());
     retired.update(status);
     statusLog.update(status, observation);
     last =
@@ -156,15 +157,21 @@ final class Reconciler {
     lingering.stream()
         .filter(node -> BlockCopies.canRelease(node, observation))
         .findFirst()
-        .ifPresent(node -> commit(new Command.ReleaseBlocks(state.progress().epoch(), node, state.progress().snapshot())));
+        .ifPresent(
+            node ->
+                commit(
+                    new Command.ReleaseBlocks(
+                        state.progress().epoch(), node, state.progress().snapshot())));
     return status;
   }
 
   private static String stillHoldsBlocks(String node) {
     return "The drain of %s waits for blocks that a replica still needs, since it is down or behind. %s"
-        .formatted(node, FormatLevel.current() >= FormatLevel.SECOND
-            ? "It ends once other log nodes have copied them."
-            : "It ends once the replica has them, or after `reach upgrade`.");
+        .formatted(
+            node,
+            FormatLevel.current() >= FormatLevel.SECOND
+                ? "It ends once other log nodes have copied them."
+                : "It ends once the replica has them, or after `reach upgrade`.");
   }
 
   /// A stray replica proves a loss, and an operator is about to move that proof away.

@@ -106,11 +106,10 @@ record Access(FoundingToken foundingToken, IssuedSecrets tags, Authenticator tok
       return Caller.UNLIMITED;
     }
     Token token =
-        issued
-            .orElseThrow(
-                () ->
-                    new Refusal(
-                        Reason.UNAUTHENTICATED, "the token is wrong or revoked, or has expired"));
+        issued.orElseThrow(
+            () ->
+                new Refusal(
+                    Reason.UNAUTHENTICATED, "the token is wrong or revoked, or has expired"));
     onName.accept(token.name());
     if (tags.hasEnded(secret)) {
       throw new Refusal(

@@ -1,10 +1,9 @@
 package reach.log;
 
-import reach.rpc.Refusals;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -12,6 +11,7 @@ import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.BlockPage;
 import reach.manifest.client.ManifestClient;
+import reach.rpc.Refusals;
 import reach.runtime.Deputies;
 import reach.runtime.DeputyCalls;
 import reach.runtime.Host;
@@ -91,7 +91,7 @@ final class TailFollower implements AutoCloseable {
       long begun = host.scheduler().clock().nanos();
       try {
         LongPoll poll = longPoll(BlockPage.DEPUTY_POLL_METHOD, Timing.RELAY_HEDGE_DELAY, after);
-return BlockPage.fromBytes(host.hedger().awaitPoll(ownDeputies, poll));
+        return BlockPage.fromBytes(host.hedger().awaitPoll(ownDeputies, poll));
       } catch (Refusal _) {
         calls.waitedSince(BlockPage.DEPUTY_METHOD, begun);
         failing = true;
@@ -133,11 +133,11 @@ return BlockPage.fromBytes(host.hedger().awaitPoll(ownDeputies, poll));
 
   private LongPoll longPoll(String method, Duration delay, long after) {
     return new LongPoll(
-            method,
-            after,
-            manifest.newest(),
-            wanted -> Versioned.write(new BlockPage.Poll(after, wanted)),
-            delay);
+        method,
+        after,
+        manifest.newest(),
+        wanted -> Versioned.write(new BlockPage.Poll(after, wanted)),
+        delay);
   }
 
   @Override

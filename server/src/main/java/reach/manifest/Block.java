@@ -30,7 +30,8 @@ public record Block(BlockId id, int checksum, int bytes, List<String> holders) {
   }
 
   public Block withoutHolder(String node) {
-    return new Block(id, checksum, bytes, holders.stream().filter(each -> !each.equals(node)).toList());
+    return new Block(
+        id, checksum, bytes, holders.stream().filter(each -> !each.equals(node)).toList());
   }
 
   public static void writeAll(List<Block> blocks, WireWriter out) {

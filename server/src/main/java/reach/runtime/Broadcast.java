@@ -1,12 +1,12 @@
 package reach.runtime;
 
-import java.util.Set;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -84,7 +84,8 @@ public final class Broadcast {
           .map(Member::name)
           .forEach(missing::remove);
     }
-    replies.putAll(gather(host, method, List.copyOf(missing.values()), timeout(missing.size()), silent));
+    replies.putAll(
+        gather(host, method, List.copyOf(missing.values()), timeout(missing.size()), silent));
     var answers = new HashMap<String, T>();
     replies.forEach(
         (node, reply) -> {
@@ -125,7 +126,8 @@ public final class Broadcast {
     var calls = new ArrayList<Call>();
     shares.forEach((to, share) -> calls.add(new Call(to.name(), to.rpc(), encode(method, share))));
     int largest = shares.values().stream().mapToInt(List::size).max().orElse(0);
-    Map<String, byte[]> heard = gather(host, RELAY, calls, timeout(largest).plus(RELAY_GRACE), silent);
+    Map<String, byte[]> heard =
+        gather(host, RELAY, calls, timeout(largest).plus(RELAY_GRACE), silent);
     var replies = new HashMap<String, byte[]>();
     for (byte[] reply : heard.values()) {
       for (WireReader in = reader(reply); in.hasMore(); ) {

@@ -16,6 +16,7 @@ public final class MemoryCatalog implements Catalog {
   private final List<byte[]> entries = new ArrayList<>();
   private boolean down;
   private int unseen;
+  private int entriesRead;
   private int visible = Integer.MAX_VALUE;
 
   public MemoryCatalog() {
@@ -70,11 +71,18 @@ public final class MemoryCatalog implements Catalog {
   @Override
   public synchronized List<byte[]> readNames(long from, Deadline deadline) {
     checkUp();
-    return entries.stream()
-        .limit(Math.min(visible, entries.size() - unseen))
-        .skip(from)
-        .limit(ENTRIES_PER_READ)
-        .toList();
+    List<byte[]> page =
+        entries.stream()
+            .limit(Math.min(visible, entries.size() - unseen))
+            .skip(from)
+            .limit(ENTRIES_PER_READ)
+            .toList();
+    entriesRead += page.size();
+    return page;
+  }
+
+  synchronized int entriesRead() {
+    return entriesRead;
   }
 
   @Override

@@ -7,8 +7,11 @@ import static reach.sim.ScenarioTest.play;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import reach.base.Refusal;
 import reach.manifest.Placement;
 import reach.sim.Cluster.Shape;
@@ -77,6 +80,25 @@ class DiskSpaceTest {
           cluster.awaitHealthy();
           assertThat(placements(cluster)).isEqualTo(before);
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the log stands in for the third copy, until it is full and batches are refused",
+      withExceptions = AssertionFailedError.class)
+  void theLogDoesNotGrowForADeadNodeWhoseGroupHasNowhereToGo() {
+    var truncated = new AtomicBoolean();
+    playTwoThirdsFull(
+        NO_SPARE,
+        cluster -> {
+          SimNode dead = cluster.holders(0).getFirst();
+          dead.kill();
+          long snapshot = cluster.onGateway(cluster.clients::ingest);
+          cluster.passSeconds(90);
+          truncated.set(cluster.progress().truncated() >= snapshot);
+          dead.start();
+        });
+    assertThat(truncated.get()).isTrue();
   }
 
   /// A limit: the log stands in for the third copy, and no batch is acknowledged on fewer.

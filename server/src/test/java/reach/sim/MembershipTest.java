@@ -1,6 +1,5 @@
 package reach.sim;
 
-import reach.wire.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.sim.ScenarioTest.files;
@@ -9,18 +8,41 @@ import static reach.sim.ScenarioTest.play;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import reach.manifest.Block;
 import reach.manifest.Command;
 import reach.manifest.machine.ManifestMachine;
 import reach.runtime.Host;
 import reach.shard.HeldHouseholds;
 import reach.sim.Cluster.Shape;
+import reach.wire.FormatLevel;
 
 /// Drains, and where copies go when a node is missing.
 class MembershipTest {
   /// n0-n3 keep blocks, and n3-n6 keep replicas.
   private static final Shape FOUR_OF_EACH = new Shape(7, 3, 4, 4, 1, 2, 7);
+
+  @Test
+  @ExpectedToFail(
+      value = "heartbeats do not go through another voter",
+      withExceptions = AssertionFailedError.class)
+  void noNodeCountsAsDeadWhenEachVoterMissesAnother() {
+    var allAlive = new AtomicBoolean();
+    play(
+        FOUR_OF_EACH,
+        cluster -> {
+          for (int voter = 0; voter < 3; voter++) {
+            cluster.network.cut("n" + voter, "n" + (4 + voter));
+          }
+          cluster.passSeconds(Cluster.DEAD_SECONDS / 2);
+          allAlive.set(cluster.status().nodes().stream().allMatch(node -> node.alive()));
+          cluster.network.heal();
+        });
+    assertThat(allAlive.get()).isTrue();
+  }
 
   @Test
   void everyFirstLogNodeIsDrainedWhileAReplicaIsDownAndItStillGetsTheBlocks() {
@@ -40,7 +62,9 @@ class MembershipTest {
           assertThat(cluster.status().warnings()).anyMatch(each -> each.startsWith("The drain of"));
           cluster.network.slowness.clear();
 
-          cluster.await("the drains", () -> cluster.status().nodes().stream().filter(n -> n.drained()).count() == 3);
+          cluster.await(
+              "the drains",
+              () -> cluster.status().nodes().stream().filter(n -> n.drained()).count() == 3);
           first.stream().filter(node -> !cluster.voters().contains(node)).forEach(SimNode::kill);
           down.start();
         });

@@ -1,11 +1,11 @@
 package reach.sim;
 
-import reach.manifest.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.sim.ScenarioTest.play;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import reach.manifest.Command;
 import reach.sim.Cluster.Shape;
 
 /// What one paused node costs the others, on the simulated clock.
@@ -41,7 +41,10 @@ class PausedNodeTest {
             cluster.raft.holding = command -> command instanceof Command.Commit;
             cluster.pass(Duration.ofMillis(4_000 + 250 * turn));
             old.process.freeze(Duration.ofSeconds(4));
-            cluster.await("a new leader", Duration.ofMillis(10), () -> !log.manifest.leaderFirst().getFirst().equals(old.member));
+            cluster.await(
+                "a new leader",
+                Duration.ofMillis(10),
+                () -> !log.manifest.leaderFirst().getFirst().equals(old.member));
             long before = cluster.progress().snapshot();
             cluster.raft.holding = _ -> false;
             cluster.raft.release();

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reach.wire.FormatLevel;
 
 /// Random faults. `-Dsim.seeds=1000` runs more, and `-Dsim.first=N -Dsim.seeds=1` replays one.
 class SimulationTest {
@@ -30,6 +31,12 @@ class SimulationTest {
   @Test
   void randomFaultsBreakNoPromiseWhenErasChangeAndSnapshotNumbersSkip() {
     runSeeds(Cluster.Shape.SMALL, Long.getLong("sim.skipping.seeds", 15), Nemesis::runWithSkips);
+  }
+
+  @Test
+  void randomFaultsBreakNoPromiseAtTheNewestLevel() {
+    FormatLevel.learn(FormatLevel.NEWEST);
+    runSeeds(Cluster.Shape.SMALL, Long.getLong("sim.seeds", 15));
   }
 
   private static void runSeeds(Cluster.Shape shape, long seeds) {

@@ -113,7 +113,8 @@ public final class ClusterFolder {
         Json.MAPPER.writeValueAsString(
             new NodeFile.Founders(NodeFile.VERSION, blueprint.founders(), blueprint.added()));
     Duration lifetime = certificateLifetime(blueprint);
-    missing.parallelStream().forEach(member -> buildNode(member, blueprint, authority, lifetime, founders));
+    missing.parallelStream()
+        .forEach(member -> buildNode(member, blueprint, authority, lifetime, founders));
   }
 
   /// How long new certificates last: as long as those of the last [#reissue]. The oldest node's
@@ -142,7 +143,8 @@ public final class ClusterFolder {
     Duration lifetime = certificateLifetime(blueprint);
     authority.save(dir);
     for (Member member : blueprint.members()) {
-      authority.issue(member.name(), List.of(member.host()), node(member).resolve(SECRETS), lifetime);
+      authority.issue(
+          member.name(), List.of(member.host()), node(member).resolve(SECRETS), lifetime);
     }
   }
 
@@ -211,7 +213,8 @@ public final class ClusterFolder {
     Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwx------"));
   }
 
-  private void buildNode(Member member, Blueprint blueprint, Authority authority, Duration lifetime, String founders) {
+  private void buildNode(
+      Member member, Blueprint blueprint, Authority authority, Duration lifetime, String founders) {
     NodeFile settings =
         new NodeFile(
             NodeFile.VERSION,

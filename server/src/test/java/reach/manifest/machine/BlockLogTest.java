@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
@@ -16,6 +17,14 @@ class BlockLogTest {
   void smallBatchesAreTakenForHoursWhileAReplicaIsDown() {
     commitFor(new BlockLog(), Duration.ofHours(10), 4);
     commitFor(new BlockLog(), Duration.ofMinutes(90), 40);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the catalog keeps at most 500,000 blocks, however small they are",
+      withExceptions = Refusal.class)
+  void smallBatchesAreTakenUntilTheDisksFillWhileAReplicaIsDown() {
+    commitFor(new BlockLog(), Duration.ofDays(1), 4);
   }
 
   /// A limit, which bounds the voters' memory. A day of such blocks takes under 3 GB of disk.
