@@ -1,5 +1,6 @@
 package reach.ops;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,28 +11,31 @@ import reach.faults.TestPorts;
 /// The limits of noticing old disks: no disk that runs knows of what was lost.
 class UnseenLossIT extends WithRollback {
   @Test
-  void aClusterWhoseEveryDiskGoesBackServesWithoutTheLaterBatches() throws Exception {
+  @ExpectedToFail(value = "no disk that runs knows of the batch", withExceptions = AssertionError.class)
+  void aClusterWhoseEveryDiskGoesBackServesNothingWithoutTheLaterBatches() throws Exception {
     foundAndCopy();
     up().succeeded();
     ingest("late");
     down();
     restoreImages("old", 0);
 
-    startWithoutTheBatch();
+    assertThat(snapshotOnceStarted()).isPositive();
   }
 
   @Test
-  void aVoterFromBeforeANodeWasAddedServesWithoutItsBatchUntilThatNodeReturns() throws Exception {
+  @ExpectedToFail(value = "no disk that runs knows of the batch", withExceptions = AssertionError.class)
+  void aVoterFromBeforeANodeWasAddedServesNothingWithoutItsBatch() throws Exception {
     foundAndCopy();
     up("--nodes", 2).succeeded();
     ingest("late");
     down();
     restoreImages("old", 0);
 
-    startWithoutTheBatch();
+    long served = snapshotOnceStarted();
 
     start(1);
     awaitCause(0, "has lost commits that n1 has seen");
+    assertThat(served).isPositive();
   }
 
   private void foundAndCopy() throws Exception {
@@ -40,12 +44,12 @@ class UnseenLossIT extends WithRollback {
     backUp("old", 0);
   }
 
-  private void startWithoutTheBatch() throws Exception {
+  private long snapshotOnceStarted() throws Exception {
     start(0);
     await()
         .atMost(WAIT)
         .ignoreExceptionsInstanceOf(IOException.class)
         .until(() -> get(0, "/readyz").statusCode() == 200);
-    assertThat(snapshot()).isZero();
+    return snapshot();
   }
 }
