@@ -13,3 +13,5 @@
 **Left as it was.** A lone voter does not wait for a lone other node. Each of its restarts would need both, and it promises to survive no failure.
 
 **Tests.** `RecoveryRulesTest.votersOnImagesOfTheirMachinesLoseNoBatchThatTheOnlyOtherNodeHas`, and the test before it for the waiver.
+
+`LostCommitsIT` failed after the fix, since it staged a loss in just this way. Its fourth node now answers from an old disk first, and returns on its latest. Its assertions are the same.

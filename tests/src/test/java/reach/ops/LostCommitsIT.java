@@ -19,11 +19,11 @@ import reach.client.ReachClient;
 /// A catalog that goes on without some commits ends every pin and ID that relied on them.
 class LostCommitsIT extends WithRollback {
   /// Nothing that runs knows of the batch, and the voters' disks look like their own, so the
-  /// catalog goes on until n3 returns.
+  /// catalog goes on until n3 returns on its latest disk.
   @Test
   void aNodeThatReturnsWithLostCommitsHaltsTheCatalogAndKeepsItsFiles() throws Exception {
     foundAndStop(4);
-    backUp("old", 0, 1, 2);
+    backUp("old", 0, 1, 2, 3);
     up().succeeded();
     ingest("late");
     Promised lost = promised();
@@ -31,8 +31,12 @@ class LostCommitsIT extends WithRollback {
     down();
     restoreImages("old", 0, 1, 2);
     var replicas = replicas(3);
-    start(0, 1, 2);
+    Files.move(data(3), temp.resolve("latest3"));
+    restore("old", 3);
+    start(0, 1, 2, 3);
     awaitCount(2, "early");
+    kill(3);
+    restore("latest", 3);
     ingest("other");
 
     start(3);

@@ -1,17 +1,19 @@
 package reach.ops;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.faults.TestPorts;
 
 /// The limits of noticing old disks: no disk that runs knows of what was lost.
 class UnseenLossIT extends WithRollback {
   @Test
-  @ExpectedToFail(value = "no disk that runs knows of the batch", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "no disk that runs knows of the batch",
+      withExceptions = AssertionError.class)
   void aClusterWhoseEveryDiskGoesBackServesNothingWithoutTheLaterBatches() throws Exception {
     foundAndCopy();
     up().succeeded();
@@ -23,7 +25,9 @@ class UnseenLossIT extends WithRollback {
   }
 
   @Test
-  @ExpectedToFail(value = "no disk that runs knows of the batch", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "no disk that runs knows of the batch",
+      withExceptions = AssertionError.class)
   void aVoterFromBeforeANodeWasAddedServesNothingWithoutItsBatch() throws Exception {
     foundAndCopy();
     up("--nodes", 2).succeeded();
