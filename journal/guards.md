@@ -22,7 +22,7 @@ The existing question for rows gives households with pairs, but not those that a
 look like a list in the wrong form. So there is a question of its own, `Known`. It returns fingerprints and not a count, since a digest is erased in both cases and must count once. It reads the store's list of
 erased households only if a listed one has no pair. That list is not indexed: the table's flag says "erased now", and the question is about an earlier snapshot.
 
-The price of counting the erased: a wrong list that is sent a second time finds everyone. The manual says so.
+The price of counting the erased: a wrong list that was sent a second time found everyone. They are [now counted apart](bugs/repeated-erasure-finds-everyone.md).
 
 My first version counted again for each replay. But the shards may answer one attempt and not another, so a replay could differ from the first answer, which the fault harness
 rightly forbids. The catalog now keeps the first count beside the key, which costs one more entry for an erasure that has one.

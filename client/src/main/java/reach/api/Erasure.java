@@ -1,11 +1,18 @@
 package reach.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /// Households that have been erased.
 ///
 /// @param erasure its ID, by which to ask whether it is purged
 /// @param snapshot the first without them
-/// @param found how many of the distinct IDs had a pair or were erased already, or null if the
+/// @param found how many of the distinct IDs had a pair, or null if the
 ///   shards could not say. None means that the list is probably not in the cluster's form of ID.
-public record Erasure(String erasure, long snapshot, @Nullable Integer found) {}
+/// @param erasedBefore how many were erased already, which says nothing of their form. Until a
+///   cluster is upgraded from 0.7.0, it is null and `found` counts them.
+public record Erasure(
+    String erasure,
+    long snapshot,
+    @Nullable Integer found,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer erasedBefore) {}

@@ -90,6 +90,9 @@ public final class IdRules {
   private static final Pattern DIGEST_AND_SOURCE =
       Pattern.compile("\\p{XDigit}{32,} (?:-|[ *]\\S.*)|[\\w/-]* ?\\(.*\\) ?= \\p{XDigit}{32,}");
 
+  private static final Pattern BASE64_DIGEST =
+      Pattern.compile("(?:[\\w+/-]{22}|[\\w+/-]{86})==|(?:[\\w+/-]{27}|[\\w+/-]{43})=");
+
   private static final Artifact[] ARTIFACTS = Artifact.values();
   private static final int QUOTED_CHARACTERS = 60;
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
@@ -197,6 +200,12 @@ public final class IdRules {
       upper |= capitals;
     }
     return (lower == 0 ? 0 : DigestCases.LOWER) | (upper == 0 ? 0 : DigestCases.UPPER);
+  }
+
+  /// Whether an ID is the padded Base64 of as many bytes as MD5, SHA-1, SHA-256 or SHA-512 gives.
+  public static boolean isBase64Digest(byte[] bytes, int from, int length) {
+    return bytes[from + length - 1] == '='
+        && BASE64_DIGEST.matcher(new String(bytes, from, length, UTF_8)).matches();
   }
 
   /// Puts a digest or UUID in [DigestCases#LOWER] or [DigestCases#UPPER] case, in place.

@@ -45,7 +45,7 @@ public final class EraseCommand implements Callable<Integer> {
 
   @Option(
       names = "--allow-unknown",
-      description = "Succeed even if the cluster knew none of the households.")
+      description = "Succeed even if none of the households had a pair.")
   private boolean allowUnknown;
 
   @Mixin private HouseholdFiles files = new HouseholdFiles();
@@ -60,6 +60,7 @@ public final class EraseCommand implements Callable<Integer> {
   private final AtomicLong sought = new AtomicLong();
 
   private final AtomicLong found = new AtomicLong();
+  private final AtomicLong erasedBefore = new AtomicLong();
   private final AtomicLong uncounted = new AtomicLong();
 
   @Override
@@ -119,8 +120,16 @@ public final class EraseCommand implements Callable<Integer> {
       return 0;
     }
     Terminal.result(
-        "Found %s of %s in the cluster, with pairs or erased before."
-            .formatted(Words.grouped(found.get()), Words.grouped(sought.get())));
+        "Found %s of %s in the cluster, with pairs%s."
+            .formatted(
+                Words.grouped(found.get()),
+                Words.grouped(sought.get()),
+                requireNonNull(last).erasedBefore() == null ? " or erased before" : ""));
+    if (erasedBefore.get() > 0) {
+      Terminal.result(
+          "Earlier erasures named %s of the others, who may never have had pairs."
+              .formatted(Words.grouped(erasedBefore.get())));
+    }
     if (found.get() > 0 || allowUnknown) {
       return 0;
     }
@@ -138,6 +147,7 @@ public final class EraseCommand implements Callable<Integer> {
       erased.addAndGet(some.size());
       (erasure.found() == null ? uncounted : sought).addAndGet(Set.copyOf(some).size());
       found.addAndGet(requireNonNullElse(erasure.found(), 0));
+      erasedBefore.addAndGet(requireNonNullElse(erasure.erasedBefore(), 0));
     }
     return requireNonNull(last).snapshot();
   }

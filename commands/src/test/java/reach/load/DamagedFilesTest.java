@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,19 +160,21 @@ class DamagedFilesTest {
   }
 
   @Test
-  void textThatIsCutAtALineEndPassesForAShorterExport() {
+  @ExpectedToFail("The same bytes are a shorter export")
+  void textThatIsCutAtALineEndIsRefused() {
     byte[] cut = TEXT.substring(0, TEXT.indexOf("a,h-21")).getBytes(UTF_8);
-    assertThat(replacing(cut).saved()).containsExactly("a>h-10");
+    assertThat(replacing(cut).pairs()).isEmpty();
   }
 
   /// A limit: without checksums, the damaged file is one that the writer could have made.
   @Test
-  void parquetWithNoChecksumsHidesAFlippedBitInsideItsBounds() throws Exception {
+  @ExpectedToFail("The file has no checksum")
+  void parquetWithAFlippedBitInsideItsBoundsIsRefused() throws Exception {
     byte[] file =
         Files.readAllBytes(
             parquet("SELECT 'a' AS segment, unnest(['h-1', 'h-4', 'h-9']) AS household"));
     file[new String(file, ISO_8859_1).indexOf("h-4") + 2] ^= 1;
-    assertThat(replacing(file).saved()).containsExactly("a>h-1", "a>h-5", "a>h-9");
+    assertThat(replacing(file).pairs()).isEmpty();
   }
 
   private static void assertSendsNothing(Loaded loaded) {

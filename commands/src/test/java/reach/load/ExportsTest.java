@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,6 +131,12 @@ class ExportsTest {
   void otherColumnsThatEndAlikeLoad() {
     String names = "call_to_action,last_active,_fivetran_synced,dbt_valid_from,price_change";
     assertThat(Loaded.text("segment,household," + names + "\na,h1,1,2,3,4,5\n").saved()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("The file does not say what 0 means")
+  void rowsThatAnUnusualFlagEndsAreNoAdds() {
+    assertThat(Loaded.text("segment,household,flag\na,h1,1\na,h2,0\n").pairs()).doesNotContain("a>h2");
   }
 
   @Test

@@ -99,7 +99,7 @@ class TwoReadingsTest {
     for (String input : List.of(text, json.replace('\'', '"'))) {
       assertThat(Loaded.text(input, named).refusal()).contains(list, "--list-separator");
       assertThat(Loaded.text(input, named, "--list-separator=" + separator).saved()).hasSize(3);
-      assertThat(Loaded.text(input, named, "--verbatim-ids").saved()).hasSize(2);
+      assertThat(Loaded.text(input, named, "--list-separator=^").saved()).hasSize(2);
     }
   }
 

@@ -1,6 +1,13 @@
 package reach.gateway;
 
+import static reach.base.Checks.require;
+
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
 import reach.base.DigestCases;
@@ -11,6 +18,9 @@ import reach.wire.FormatLevel;
 /// Puts one batch's digests and UUIDs in the cluster's case, and notes what it did, so that the
 /// catalog can refuse the batch if the settings have changed meanwhile. Not thread-safe.
 final class DigestFolder {
+  /// The length under which the settings list all digests in Base64. It is that of SHA-256.
+  private static final int BASE64 = 44;
+
   private final boolean verbatim;
   private final Supplier<DigestSettings> readSettings;
   private DigestSettings settings;
@@ -24,6 +34,11 @@ final class DigestFolder {
   private long folded;
   private long added;
   private long checked;
+
+  /// The cases of a verbatim batch's adds.
+  private long unfolded;
+
+  private boolean addsBase64;
   private long lookAlikes;
   private final OtherSpellings spellings = new OtherSpellings();
 
@@ -40,6 +55,7 @@ final class DigestFolder {
   void fold(byte[] bytes, int from, int length, boolean removes) {
     int written = IdRules.digestCase(bytes, from, length);
     if (written == 0) {
+      addsBase64 = addsBase64 || (!removes && IdRules.isBase64Digest(bytes, from, length));
       return;
     }
     int shift = DigestCases.shiftOf(length);
@@ -49,6 +65,9 @@ final class DigestFolder {
     }
     if (!removes && (checked >>> shift & 1) != 0) {
       spellings.add(bytes, from, length, targets[kind] > 1 ? targets[kind] - 1 : written);
+    }
+    if (verbatim && !removes) {
+      unfolded |= (long) written << shift;
     }
     if (targets[kind] > 1) {
       IdRules.putInCase(targets[kind] - 1, bytes, from, length);
@@ -64,6 +83,12 @@ final class DigestFolder {
 
   /// Refuses a batch that the catalog would, before its segments use up names.
   DigestUse finish() {
+    if (addsBase64) {
+      added |= 1L << DigestCases.shiftOf(BASE64);
+    }
+    if (!settingsAreFresh && ((addsBase64 && !settings.lists(BASE64)) || secondCase().isPresent())) {
+      settings = readSettings.get();
+    }
     var use =
         new DigestUse(
             new DigestCases(kept),
@@ -74,7 +99,45 @@ final class DigestFolder {
                 ? null
                 : new DigestCases(lookAlikes));
     var _ = use.judge(settings).orRefuse();
+    refuseSecondEncoding(use.added());
+    secondCase().ifPresent(this::refuseSecondCase);
     return use;
+  }
+
+  private void refuseSecondEncoding(DigestCases adds) {
+    List<Integer> listed = settings.lengths().stream().map(DigestSettings.Length::length).toList();
+    require(
+        hasBothEncodings(listed)
+            || settings.otherLengths() == DigestCase.UNKNOWN
+            || !hasBothEncodings(Stream.concat(listed.stream(), adds.lengths().stream()).toList()),
+        "this would put digests in Base64 beside hexadecimal ones, and a household that is written in two ways counts twice;"
+            + " write every source in one way, or if they share no households, have an operator run"
+            + " `reach digests --length N --case lower` for the new kind, where N is 44 for any Base64");
+  }
+
+  private static boolean hasBothEncodings(List<Integer> lengths) {
+    return lengths.contains(BASE64) && lengths.stream().anyMatch(DigestUse::isHashLength);
+  }
+
+  /// A length of which a verbatim batch adds a spelling that any other batch would fold.
+  private Optional<Integer> secondCase() {
+    var cases = new DigestCases(unfolded);
+    return cases.lengths().stream()
+        .filter(
+            length -> {
+              int target = DigestUse.foldedBy(settings.caseOf(length));
+              return target != 0 && cases.at(length) != target;
+            })
+        .findFirst();
+  }
+
+  private void refuseSecondCase(int length) {
+    throw new Refusal(
+        Reason.MALFORMED,
+        ("a verbatim batch is not folded, and its digests or UUIDs of %d characters are not in the cluster's case, which is %s, so they would count twice;"
+                + " write them in that case, as `reach load --fold-case` or `--upper-case` does, or have an operator run"
+                + " `reach digests --length %1$d --case as_written --force`")
+            .formatted(length, settings.caseOf(length).label()));
   }
 
   OtherSpellings spellings() {

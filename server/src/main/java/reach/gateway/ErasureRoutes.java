@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import reach.wire.FormatLevel;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -61,19 +63,33 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     Deadline finding = exchange.deadline().atMost(FINDING_TIME);
     long agreed = idempotency.agreed(found(spellings, all, snapshot, finding));
     Integer found = agreed == UNKNOWN ? null : (int) agreed;
-    return Idempotency.reply(saved, new Erasure(ids.idOf(snapshot), snapshot, found));
+    int upper = (int) (agreed >> Integer.SIZE);
+    Integer before = upper > 0 ? upper - 1 : null;
+    return Idempotency.reply(saved, new Erasure(ids.idOf(snapshot), snapshot, found, before));
   }
 
-  /// How many of the IDs the cluster knew just before an erasure, in any spelling. It is asked
-  /// afterwards, so that shards which are away never hold an erasure up.
+  /// How many of the IDs had pairs just before an erasure, in any spelling. It is asked
+  /// afterwards, so that shards which are away never hold an erasure up. The upper half is one more
+  /// than the number that were erased already, or 0 at a level where the shards cannot tell.
   private long found(
       List<List<Household>> spellings, List<Household> all, long erasure, Deadline deadline) {
     try {
       Set<Household> known = backend.queries().known(all, erasure - 1, deadline);
-      return spellings.stream().filter(id -> id.stream().anyMatch(known::contains)).count();
+      long either = countAmong(known, spellings);
+      if (FormatLevel.current() < FormatLevel.SECOND) {
+        return either;
+      }
+      Set<Household> withPairs = new HashSet<>(known);
+      withPairs.removeAll(backend.queries().erased(all, erasure - 1, deadline));
+      long found = countAmong(withPairs, spellings);
+      return ((either - found + 1) << Integer.SIZE) | found;
     } catch (Refusal _) {
       return UNKNOWN;
     }
+  }
+
+  private static long countAmong(Set<Household> some, List<List<Household>> spellings) {
+    return spellings.stream().filter(id -> id.stream().anyMatch(some::contains)).count();
   }
 
   /// The households that each distinct ID stands for. A digest or UUID is erased in both cases,

@@ -40,8 +40,8 @@ public interface Queries {
   /// Those of some distinct households that had a pair, or were erased, at a committed snapshot.
   Set<Household> known(List<Household> households, long snapshot, Deadline deadline);
 
-  /// Those of some distinct households that are erased by now.
-  Set<Household> erased(List<Household> households, Deadline deadline);
+  /// Those of some distinct households that were erased at a committed snapshot.
+  Set<Household> erased(List<Household> households, long snapshot, Deadline deadline);
 
   default PlanAnswer plan(PlanRequest request) {
     return plan(request, NO_TOKEN, deadlineOf(request.when()));

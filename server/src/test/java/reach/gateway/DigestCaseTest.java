@@ -7,12 +7,16 @@ import static reach.gateway.TestGateway.problem;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +40,8 @@ class DigestCaseTest extends WithGateway {
   private static final String DIGEST =
       "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
   private static final String MIXED = DIGEST.substring(0, 32) + upper(DIGEST.substring(32));
+  private static final String BASE64 =
+      Base64.getEncoder().encodeToString(HexFormat.of().parseHex(DIGEST));
   private static final String MD5 = DIGEST.substring(32);
   private static final String DEVICE = "123e4567-e89b-12d3-a456-426614174000";
   private static final String VERBATIM = "?verbatim_ids=true";
@@ -83,9 +89,36 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
-  void aVerbatimBatchIsNotFolded() {
+  void digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed() {
+    json(add("", DIGEST), 200);
+    assertThat(problem(add("", BASE64), 400)).contains("Base64", "reach digests");
+    json(remove(BASE64), 200);
+    json(set(44, "lower"), 200);
+    json(add("", BASE64, DIGEST), 200);
+  }
+
+  @Test
+  void hexadecimalDigestsGoBesideOnesInBase64OnlyOnceTheyAreAllowed() {
+    problem(add("", BASE64, DIGEST), 400);
+    json(add("", BASE64, DEVICE), 200);
+    assertThat(problem(add("", DIGEST), 400)).contains("Base64");
+    json(set(64, "lower"), 200);
+    json(add("", DIGEST), 200);
+  }
+
+  @Test
+  void aVerbatimBatchIsNotFoldedAndNeedsACaseThatKeepsItsSpelling() {
+    assertThat(problem(add(VERBATIM, upper(DIGEST)), 400)).contains("count twice");
+    json(set(64, "as_written"), 200);
     json(add(VERBATIM, upper(DIGEST), MIXED), 200);
     assertSaved(upper(DIGEST), MIXED);
+  }
+
+  @Test
+  @ExpectedToFail("Digests of one length look alike")
+  void aSecondHashOfTheSameLengthIsRefused() throws Exception {
+    json(add("", HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest())), 200);
+    problem(add("", HexFormat.of().formatHex(MessageDigest.getInstance("SHA3-256").digest())), 400);
   }
 
   @Test

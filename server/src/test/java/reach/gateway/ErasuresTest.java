@@ -25,6 +25,7 @@ import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.runtime.Versioned;
 import reach.sketch.Household;
+import reach.wire.FormatLevel;
 import reach.sketch.Sharding;
 
 class ErasuresTest extends WithGateway {
@@ -90,8 +91,19 @@ class ErasuresTest extends WithGateway {
             .map(Household::of)
             .collect(Collectors.toSet());
     server.knownAt = snapshot -> snapshot == 0 ? known : Set.of();
+    server.erasedAt = _ -> Stream.empty();
     var answer = json(post("", "h-1", "h-1", "h-2", "a".repeat(32), "B".repeat(32)), 200);
     assertThat(answer.get("found").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void anIdThatWasOnlyErasedBeforeIsNotFound() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    server.knownAt = _ -> Set.of(Household.of("h-1"), Household.of("ann@example.com"));
+    server.erasedAt = at -> at == 0 ? Stream.of(Household.of("ann@example.com")) : server.erased();
+    var answer = json(post("", "h-1", "h-2", "ann@example.com"), 200);
+    assertThat(answer.get("found").asInt()).isOne();
+    assertThat(answer.get("erased_before").asInt()).isOne();
   }
 
   @Test
@@ -102,6 +114,7 @@ class ErasuresTest extends WithGateway {
             .header("Idempotency-Key", "k")
             .POST(BodyPublishers.ofString("{\"households\": [\"h-1\"]}"));
     server.knownAt = _ -> Set.of(Household.of("h-1"));
+    server.erasedAt = _ -> Stream.empty();
     var first = json(server.send(request), 200);
     server.knownAt =
         _ -> {

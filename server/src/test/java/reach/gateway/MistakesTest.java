@@ -5,6 +5,7 @@ import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
 import java.util.List;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 /// Mistakes that look like a request that somebody may mean.
@@ -29,8 +30,9 @@ class MistakesTest extends WithGateway {
 
   /// A limit: the same bytes are a valid batch of two new segments.
   @Test
-  void swappedColumnsWithNoSignOfItLoadAsWritten() {
-    json(server.upload("segment,household\nh-1,cars\nh-2,cars\n"), 200);
-    assertThat(server.dictionary.names().find("h-2")).isNotNegative();
+  @ExpectedToFail("Nothing shows the swap")
+  void swappedColumnsWithNoSignOfItAreRefused() {
+    problem(server.upload("segment,household\nh-1,cars\nh-2,cars\n"), 400);
+    assertThat(server.dictionary.names().find("h-2")).isNegative();
   }
 }

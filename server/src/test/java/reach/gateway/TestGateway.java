@@ -124,6 +124,7 @@ final class TestGateway implements AutoCloseable, Queries {
 
   volatile Runnable beforeErased = () -> {};
   volatile LongFunction<Set<Household>> knownAt = _ -> Set.of();
+  volatile LongFunction<Stream<Household>> erasedAt = _ -> erased();
   volatile Function<Order, JobStatus> backups = _ -> new JobStatus("starting", null, null);
   volatile Gather.Caller shards =
       (_, _, _) -> CompletableFuture.failedFuture(new Refusal(Reason.UNAVAILABLE, "no shards"));
@@ -359,9 +360,9 @@ final class TestGateway implements AutoCloseable, Queries {
   }
 
   @Override
-  public Set<Household> erased(List<Household> households, Deadline deadline) {
+  public Set<Household> erased(List<Household> households, long snapshot, Deadline deadline) {
     beforeErased.run();
-    return erased().filter(households::contains).collect(Collectors.toSet());
+    return erasedAt.apply(snapshot).filter(households::contains).collect(Collectors.toSet());
   }
 
   Stream<Household> erased() {

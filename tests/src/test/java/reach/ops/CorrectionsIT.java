@@ -97,7 +97,9 @@ class CorrectionsIT extends WithModel {
           launch("erase", write("\uFEFF" + String.join("\r\n", erased) + "\r\n")).succeeded();
       erasure = printed.substring(printed.indexOf("erasure-")).strip();
       assertThat(printed).contains("Found 19,000 of 19,000");
-      assertThat(launch("erase", write("h19997\nh77777\n")).succeeded()).contains("Found 1 of 2");
+      var again = launch("erase", write("h19997\nh77777\n"));
+      assertThat(again.out()).contains("Found 0 of 2", "Earlier erasures named 1");
+      assertThat(again.exit()).isOne();
       var nobody = launch("erase", write("ann@example.com\n"));
       assertThat(nobody.out()).contains("Found 0 of 1");
       assertThat(nobody.exit()).isOne();

@@ -260,6 +260,7 @@ class KafkaConsumerIT extends WithCluster {
     copyThrough("9");
     assertThat(count("emails")).isEqualTo(2);
 
+    run("digests", "--length", 36, "--case", "as_written", "--force").succeeded();
     publish(0, message("apart", LOWER + 1, "add"), message("apart", UPPER + 1, "add"));
     copyThrough("11", "--verbatim-ids");
     assertThat(count("apart")).isEqualTo(2);

@@ -47,7 +47,7 @@ public final class PairCheck {
         throw new BadInput(
             BadInput.quote(list)
                 + " could be one segment or several; pass its separator as --list-separator to split"
-                + " it, or --verbatim-ids to keep it whole");
+                + " it, or one that no ID has to keep it whole");
       }
     }
     if (columns.isStored(columns.household()) && !options.mixedIds && !options.hasWholeLines()) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,13 +190,18 @@ class FolderTest {
     assertThat(Loaded.files(folder).refusal()).contains("it is a tar archive");
   }
 
-  /// A limit: each path is also what a writer that escapes gives to the ID that is loaded.
   @ParameterizedTest
   @CsvSource({"promo/day=1,promo", "top%20cars,top cars", "cars/,cars"})
-  void anUnescapedIdThatIsAValidPartitionIsReadAsThatPartition(String unescaped, String loaded)
-      throws IOException {
-    write("segment=" + unescaped + "/x.csv", "household\nh1\n");
+  void aValidPartitionIsReadAsThatPartition(String path, String loaded) throws IOException {
+    write("segment=" + path + "/x.csv", "household\nh1\n");
     assertThat(Loaded.files(folder).saved()).containsExactly(loaded + ">h1");
+  }
+
+  @Test
+  @ExpectedToFail("The path is also that of the segment promo, partitioned by day")
+  void anUnescapedIdThatIsAValidPartitionIsNotReadAsAnother() throws IOException {
+    write("segment=promo/day=1/x.csv", "household\nh1\n");
+    assertThat(Loaded.files(folder).pairs()).doesNotContain("promo>h1");
   }
 
   @Test

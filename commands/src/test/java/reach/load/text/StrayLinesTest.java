@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -161,9 +162,9 @@ class StrayLinesTest {
   }
 
   @Test
-  void aTrailerThatIsACodeAndCountsNothingLoadsAsAnId() {
-    assertThat(Loaded.text("CUS101\nCUS102\nCUS103\nTRL999\n", "--segment=a").saved())
-        .endsWith("a>TRL999");
+  @ExpectedToFail("The trailer is a valid ID")
+  void aTrailerThatIsACodeAndCountsNothingIsNoHousehold() {
+    assertThat(Loaded.text("CUS101\nCUS102\nCUS103\nTRL999\n", "--segment=a").pairs()).doesNotContain("a>TRL999");
   }
 
   @Test
@@ -289,9 +290,14 @@ class StrayLinesTest {
   }
 
   @Test
-  void aHeaderWithTheShapeOfTheIdsLoadsAsOne() {
-    assertThat(Loaded.text("0\n1\n2\n", "--segment=a").saved()).startsWith("a>0");
-    assertThat(Loaded.text("segment,household\ncars,ann\naudience,subscriber\n").saved())
-        .containsExactly("cars>ann", "audience>subscriber");
+  @ExpectedToFail("The header is a valid ID")
+  void aHeaderWithTheShapeOfTheIdsIsNoHousehold() {
+    assertThat(Loaded.text("0\n1\n2\n", "--segment=a").pairs()).doesNotContain("a>0");
+  }
+
+  @Test
+  @ExpectedToFail("The header is a valid pair")
+  void aSecondHeaderAmongWordsIsNoPair() {
+    assertThat(Loaded.text("segment,household\ncars,ann\naudience,subscriber\n").pairs()).doesNotContain("audience>subscriber");
   }
 }
