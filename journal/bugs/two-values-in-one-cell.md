@@ -8,6 +8,6 @@
 
 **Fix.** `UnsplitLists` refuses a cell whose items have one form, whose column has a plural name, or whose later item also stands alone. Refusing every separator was rejected, since `Autos|Luxury` is a usual name. `DoubleLines` refuses a line of which one word is a date, an address or a long code.
 
-**Cost.** A taxonomy with both `Travel` and `Interest|Travel` needs `--verbatim-ids`.
+**Cost.** A taxonomy with both `Travel` and `Interest|Travel` needs a `--list-separator` that no ID has.
 
 **Tests.** `TwoReadingsTest.aListIsNotOneSegment` and `twoColumnsWithASpaceAreNotOneHousehold`.

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param erasure its ID, by which to ask whether it is purged
 /// @param snapshot the first without them
-/// @param found how many of the distinct IDs had a pair, or null if the
-///   shards could not say. None means that the list is probably not in the cluster's form of ID.
+/// @param found how many of the distinct IDs had a pair, or null if the shards could not say. None
+///   means that the list is probably not in the cluster's form of ID.
 /// @param erasedBefore how many were erased already, which says nothing of their form. Until a
 ///   cluster is upgraded from 0.7.0, it is null and `found` counts them.
 public record Erasure(

@@ -8,12 +8,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.load.folder.Inputs;
 
 /// The lists, columns, IDs and file names that other tools write.
@@ -136,7 +136,8 @@ class ExportsTest {
   @Test
   @ExpectedToFail("The file does not say what 0 means")
   void rowsThatAnUnusualFlagEndsAreNoAdds() {
-    assertThat(Loaded.text("segment,household,flag\na,h1,1\na,h2,0\n").pairs()).doesNotContain("a>h2");
+    assertThat(Loaded.text("segment,household,flag\na,h1,1\na,h2,0\n").pairs())
+        .doesNotContain("a>h2");
   }
 
   @Test

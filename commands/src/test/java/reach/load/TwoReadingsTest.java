@@ -119,6 +119,8 @@ class TwoReadingsTest {
       assertThat(Loaded.text(header + text, "--segment=a", "--remove").refusal())
           .contains("two columns");
     }
+    assertThat(Loaded.text(PAIRS + "a/1,4100163\na/1," + form.replace("#", "4100200")).refusal())
+        .contains("two columns");
   }
 
   @ParameterizedTest

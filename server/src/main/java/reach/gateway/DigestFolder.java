@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import reach.base.Reason;
-import reach.base.Refusal;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
 import reach.base.DigestCases;
 import reach.base.IdRules;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.manifest.DigestUse;
 import reach.wire.FormatLevel;
 
@@ -86,7 +86,8 @@ final class DigestFolder {
     if (addsBase64) {
       added |= 1L << DigestCases.shiftOf(BASE64);
     }
-    if (!settingsAreFresh && ((addsBase64 && !settings.lists(BASE64)) || secondCase().isPresent())) {
+    if (!settingsAreFresh
+        && ((addsBase64 && !settings.lists(BASE64)) || secondCase().isPresent())) {
       settings = readSettings.get();
     }
     var use =

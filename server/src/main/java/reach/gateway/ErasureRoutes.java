@@ -6,7 +6,6 @@ import static reach.base.Checks.require;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import reach.wire.FormatLevel;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -28,6 +27,7 @@ import reach.manifest.Command;
 import reach.manifest.Outcome;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
+import reach.wire.FormatLevel;
 
 /// Erases households, and tells when their pairs have left every disk.
 record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
@@ -68,9 +68,9 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     return Idempotency.reply(saved, new Erasure(ids.idOf(snapshot), snapshot, found, before));
   }
 
-  /// How many of the IDs had pairs just before an erasure, in any spelling. It is asked
-  /// afterwards, so that shards which are away never hold an erasure up. The upper half is one more
-  /// than the number that were erased already, or 0 at a level where the shards cannot tell.
+  /// How many of the IDs had pairs just before an erasure, in any spelling. It is asked afterwards,
+  /// so that shards which are away never hold an erasure up. The upper half is one more than the
+  /// number that were erased already, or 0 at a level where the shards cannot tell.
   private long found(
       List<List<Household>> spellings, List<Household> all, long erasure, Deadline deadline) {
     try {

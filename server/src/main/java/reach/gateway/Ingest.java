@@ -302,7 +302,11 @@ final class Ingest {
   private void followErasures(OtherSpellings spellings, DigestUse use, Exchange exchange) {
     Deadline deadline = exchange.deadline();
     List<Household> missed =
-        spellings.missedByErasures(asked -> backend.queries().erased(asked, backend.manifest().head(deadline).snapshot(), deadline));
+        spellings.missedByErasures(
+            asked ->
+                backend
+                    .queries()
+                    .erased(asked, backend.manifest().head(deadline).snapshot(), deadline));
     if (missed.isEmpty()) {
       return;
     }

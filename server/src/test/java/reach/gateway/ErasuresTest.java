@@ -25,8 +25,8 @@ import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.runtime.Versioned;
 import reach.sketch.Household;
-import reach.wire.FormatLevel;
 import reach.sketch.Sharding;
+import reach.wire.FormatLevel;
 
 class ErasuresTest extends WithGateway {
   private String erase(String household) {

@@ -5,8 +5,8 @@ import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
 import java.util.List;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /// Mistakes that look like a request that somebody may mean.
 class MistakesTest extends WithGateway {

@@ -188,17 +188,17 @@ final class StrayLines {
   }
 
   private void checkOneId(CsvRecord row, String written, String household, Lookahead below) {
-    if (doubleLines == null) {
-      return;
-    }
-    if (!options.hasWholeLines() && DoubleLines.hasTwoColumns(household)) {
+    if (!options.hasWholeLines()
+        && DoubleLines.hasTwoColumns(household)
+        && (doubleLines != null || shape.isOdd(household, rows))) {
       throw refusal(row, written, "may be two columns", "keep only the ID", "--mixed-ids");
     }
-    if (doubleLines.isSeam(
-        household,
-        shape,
-        lastHousehold,
-        () -> below.peek().map(next -> Ids.unpadded(next.getField(0))).orElse(""))) {
+    if (doubleLines != null
+        && doubleLines.isSeam(
+            household,
+            shape,
+            lastHousehold,
+            () -> below.peek().map(next -> Ids.unpadded(next.getField(0))).orElse(""))) {
       throw refusal(
           row,
           written,

@@ -12,10 +12,10 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.load.Loaded;
 
 /// Headers, comments and notes that tools and people leave among IDs, and IDs that only look so.
@@ -164,7 +164,8 @@ class StrayLinesTest {
   @Test
   @ExpectedToFail("The trailer is a valid ID")
   void aTrailerThatIsACodeAndCountsNothingIsNoHousehold() {
-    assertThat(Loaded.text("CUS101\nCUS102\nCUS103\nTRL999\n", "--segment=a").pairs()).doesNotContain("a>TRL999");
+    assertThat(Loaded.text("CUS101\nCUS102\nCUS103\nTRL999\n", "--segment=a").pairs())
+        .doesNotContain("a>TRL999");
   }
 
   @Test
@@ -298,6 +299,7 @@ class StrayLinesTest {
   @Test
   @ExpectedToFail("The header is a valid pair")
   void aSecondHeaderAmongWordsIsNoPair() {
-    assertThat(Loaded.text("segment,household\ncars,ann\naudience,subscriber\n").pairs()).doesNotContain("audience>subscriber");
+    assertThat(Loaded.text("segment,household\ncars,ann\naudience,subscriber\n").pairs())
+        .doesNotContain("audience>subscriber");
   }
 }
