@@ -149,8 +149,9 @@ class BreakdownTest {
     for (int seed = 0; seed <= SEEDS; seed++) {
       boolean exact = seed == SEEDS;
       var request = new ReachRequest(ids, target, exact, When.NOW).withBreakdown();
-      ReachAnswer answer = countedAsFair(request, seed);
-      assertThat(answer.exact()).isEqualTo(exact || !sampled);
+      ReachAnswer fair = countedAsFair(request, seed);
+      assertThat(fair.exact()).isEqualTo(exact || !sampled);
+      for (ReachAnswer answer : List.of(fair, lab.reach(request, Ask.seeded(seed)))) {
       var margin = within(answer.exact() ? 0 : depth.getFirst() / 50);
       assertThat(answer.targetHouseholds())
           .isCloseTo(members, within(answer.exact() ? 0 : members / 50));
@@ -170,6 +171,7 @@ class BreakdownTest {
                 assertThat(List.of(told.unique(), told.gain(), told.inTarget(), told.size()))
                     .isSorted();
               });
+}
     }
   }
 

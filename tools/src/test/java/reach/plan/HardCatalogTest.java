@@ -31,7 +31,6 @@ class HardCatalogTest {
         for (long seed = 0; seed < SEEDS; seed++) {
           expectThePromise(lab, question.request(), seed);
         }
-        expectItOfTheDefaultPlan(lab, question.request(), 0);
       }
     }
   }
@@ -189,9 +188,10 @@ class HardCatalogTest {
     return HardCatalog.from(66).noneOf("bought").request();
   }
 
-  /// The challenge must keep it by itself.
+  /// The default plan must keep it, and so must the challenge by itself.
   private static void expectThePromise(Lab lab, PlanRequest request, long seed) {
     expectThePromise(Untried.score(lab, request, Ask.seeded(seed)), request, seed);
+    expectItOfTheDefaultPlan(lab, request, seed);
   }
 
   private static void expectItOfTheDefaultPlan(Lab lab, PlanRequest request, long seed) {

@@ -1,5 +1,6 @@
 package reach.plan;
 
+import reach.sketch.SketchSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -33,7 +34,7 @@ class TrapTest {
     PlanRequest request = trap.build(data).request();
     try (Lab lab = new Lab(data.source(), dir, fingerprint)) {
       for (long seed = 0; seed < 3; seed++) {
-        Lab.Score score = Untried.score(lab, request, Ask.seeded(seed));
+        Lab.Score score = score(lab, request, Ask.seeded(seed));
         assertThat(score.quality()).as("quality at seed %d", seed).isGreaterThan(0.97);
         if (score.answer().segments().size() < request.k()) {
           assertThat(score.quality()).as("a short plan at seed %d", seed).isGreaterThan(0.995);
@@ -41,5 +42,14 @@ class TrapTest {
         assertThat(score.error()).as("error at seed %d", seed).isBetween(-0.02, 0.02);
       }
     }
+  }
+
+  private Lab.Score score(Lab lab, PlanRequest request, SketchSpec spec) {
+    return lab.score(request, lab.plan(request, spec, under(Budgets.of(spec))));
+  }
+
+  /// As [Untried]. [TrapByDefaultTest] has the same cases with trials.
+  Budgets under(Budgets budgets) {
+    return budgets.withoutTrials();
   }
 }
