@@ -11,3 +11,5 @@
 **Cost.** Lists have version 4. A backup fails if a page that it must carry cannot be read. The rolled-back cluster itself still needs its erasures sent again.
 
 **Tests.** `BackupPlaceIT.erasuresOutliveARollBackAndThePruneOfTheirBackup`, and two in `LaterErasuresTest`.
+
+**An independent test of the fix** found that two seconds of 503 from S3 made a list pass for damaged, which dropped its erasures for good, and that one lost page barred the place for ever. Only a failed checksum now counts as damage, and `--new-place` leaves a lost page behind. `LaterErasuresTest` shows both.

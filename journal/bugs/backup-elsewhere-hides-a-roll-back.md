@@ -11,3 +11,5 @@
 **Cost.** Up to four more commands of the catalog a backup. Backups that 0.7.0 made are still known by number alone.
 
 **Tests.** `BackupNotesTest` and `BackupPlaceIT.aRestoreTellsApartTwoBackupsThatARollBackGaveOneNumber`.
+
+**An independent test of the fix** found a false refusal during an upgrade: this release and then 0.7.0 back up the same snapshot, with different lists. One `--take-over` ends it. It stays, since the catalog cannot tell it from the loss, and its test is expected to fail.

@@ -18,3 +18,5 @@
 **Cost.** In such a cluster, each batch of digests takes one read of the catalog and a round to the shards for each 50,000 rows, and waits while a group has no replica. A restored cluster counts as having erasures. A case that 0.7.0 changed left no mark.
 
 **Tests.** `DigestCaseTest.anErasureInOneCaseFollowsTheHouseholdIntoANewCase` and the three after it.
+
+**An independent test of the fix** found two more ways. A restore took later backups' erasures without noting that they had another case, and now marks the settings (`LaterErasuresTest.erasuresFromAnotherCaseOfDigestsAreMarked`). And a leader on 0.7.0, which cannot tell of erasures, passed for one that knew of none. The answer is now inverted, so that its silence refuses.

@@ -13,3 +13,5 @@
 **Cost.** A read of the catalog for each folder between the place and its mount. No format changes.
 
 **Tests.** `KnownMountsTest.anOldBackupUnderAnAbsentMountDoesNotPassForIt` and `BackupPlaceIT.aMountThatOnlyAnEarlierReleaseNotedIsMissed`.
+
+**An independent test of the fix** mounted a share on top of another mount, so its path stayed mounted when it went. Each layer is now noted. `KnownMountsTest.aShareOnTopOfAnotherMountIsMissed` shows it.

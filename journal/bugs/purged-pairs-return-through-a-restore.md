@@ -11,3 +11,5 @@
 **Cost.** With later erasures, the cluster's own count is only checked not to be too high, and the erasures are sent twice.
 
 **Test.** `BackupPlaceIT.aNewClusterHidesNoBackupAndGetsLaterErasuresWithAnOlderOne`.
+
+**An independent test of the fix** found that a gateway on 0.7.0 could not finish such a restore, since it demands every pair. So erasures go first only at level 8.

@@ -6,7 +6,7 @@
 
 **Cause.** `/v1/voters` was missing from the paths that stay open meanwhile.
 
-**Fix.** It is among them. The other closed paths show or change pairs, or settings that the restore replaces. `/v1/upgrade` stays closed, so that a restore runs under one level's rules.
+**Fix.** It is among them. The other closed paths show or change pairs, or settings that the restore replaces. `/v1/upgrade` was first left closed. An independent test then found that an unfinished restore and a backup of a newer format each demanded the other, so it is open too.
 
 **Cost.** None.
 

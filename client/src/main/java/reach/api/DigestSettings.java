@@ -51,6 +51,19 @@ public record DigestSettings(
     return settings;
   }
 
+  /// The same, after erasures that were made under another case.
+  public DigestSettings asRefolded() {
+    return new DigestSettings(lengths, otherLengths, true, lookAlikes);
+  }
+
+  /// Whether an erasure under some other settings may lack the fingerprint that these give its ID.
+  public boolean mayMissErasuresOf(DigestSettings other) {
+    return other.refolded != null
+        || other.otherLengths != otherLengths
+        || Stream.concat(lengths.stream(), other.lengths.stream())
+            .anyMatch(listed -> caseOf(listed.length) != other.caseOf(listed.length));
+  }
+
   public boolean lists(int length) {
     return lengths.stream().anyMatch(listed -> listed.length == length);
   }

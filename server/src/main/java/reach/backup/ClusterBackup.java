@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -138,12 +139,19 @@ final class ClusterBackup {
     job.report("saving the segments' names");
     var writer =
         new ChunkWriter(archive, generation, previous.map(Backup::pages).orElse(List.of()));
-    List<Chunk> names = blamingPrunes(() -> saveNames(writer));
     boolean raised = FormatLevel.current() >= FormatLevel.SECOND;
     var forgotten =
         new ForgottenErasures(
-            archive, cluster, abandoned, other -> ask(new Command.FindAncestor(other)) > 0);
-    List<Chunk> carried = raised ? blamingPrunes(() -> carry(forgotten, saved, writer)) : List.of();
+            archive,
+            cluster,
+            abandoned,
+            other -> ask(new Command.FindAncestor(other)) > 0,
+            newPlace);
+    ForgottenErasures.Carried carried =
+        raised
+            ? blamingPrunes(() -> forgotten.carry(saved, now.digests(), writer))
+            : new ForgottenErasures.Carried(List.of(), now.digests());
+    List<Chunk> names = blamingPrunes(() -> saveNames(writer, carried.pages()));
 
     var _ = job.insist(node.manifest()::head);
     // A restore may have begun in a cluster that was empty.
@@ -163,10 +171,10 @@ final class ClusterBackup {
             saved,
             takeOver ? List.of() : start.unreplaced(),
             null,
-            now.digests(),
+            carried.digests(),
             now.rules(),
             raised ? now.pinSeconds() : null,
-            carried);
+            carried.pages());
     notes.note(snapshot, backup.digest());
     Optional<String> replaced = newestDigest();
     ListName list = archive.finish(backup, generation, abandoned, takeOver);
@@ -212,19 +220,11 @@ final class ClusterBackup {
         () -> failed = true);
   }
 
-  private List<Chunk> saveNames(ChunkWriter writer) {
+  /// @param others the other pages that this node has written, which are read back with them
+  private List<Chunk> saveNames(ChunkWriter writer, List<Chunk> others) {
     List<Chunk> names = SavedNames.save(used, node.dictionary().names()::name, writer, job::check);
-    readBackOwn(names, null);
+    readBackOwn(Stream.concat(names.stream(), others.stream()).toList(), null);
     return names;
-  }
-
-  private List<Chunk> carry(
-      ForgottenErasures forgotten, List<Backup.Group> saved, ChunkWriter writer) {
-    List<Chunk> pages = forgotten.carry(saved, writer);
-    if (!pages.isEmpty()) {
-      readBackOwn(pages, null);
-    }
-    return pages;
   }
 
   private void readBackOwn(List<Chunk> pages, @Nullable ListName list) {

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.api.DigestSettings;
 import reach.api.ExpiryRule;
 import reach.archive.Archive;
 import reach.archive.Backup;
@@ -82,8 +83,8 @@ final class ClusterRestore {
         job.insist(deadline -> manifest.expiry(Expiry.NONE, deadline)).rules().stream()
             .filter(rule -> !backup.expiryRules().contains(rule))
             .toList();
-    if (backup.format() > Backup.FORMAT_OF_FIRST_LEVEL
-        && FormatLevel.current() < FormatLevel.SECOND) {
+    boolean raised = FormatLevel.current() >= FormatLevel.SECOND;
+    if (backup.format() > Backup.FORMAT_OF_FIRST_LEVEL && !raised) {
       throw new Refusal(
           Reason.CONFLICT,
           "the backup has newer formats than this cluster; run `reach upgrade` first");
@@ -100,11 +101,14 @@ final class ClusterRestore {
     try {
       if (!restore.whole()) {
         if (!restore.counted()) {
-          addPairs(restore, !erasures.isEmpty());
+          // A gateway on 0.7.0 may have to finish it, and demands every pair.
+          addPairs(restore, raised && !erasures.isEmpty());
         }
         Set<String> taken = later.forEach(newer -> addErasures(newer, restore.origin()));
         submit(() -> new Command.AdvanceRestore(restore.origin(), note(taken)));
-        submit(() -> new Command.RestoreDigests(restore.origin(), backup.digests()));
+        DigestSettings digests =
+            raised && later.haveAnotherCase() ? backup.digests().asRefolded() : backup.digests();
+        submit(() -> new Command.RestoreDigests(restore.origin(), digests));
         expire(restore.origin());
         submit(() -> new Command.FinishRestore(restore.origin(), backup.pinSeconds()));
         LOG.info("Restored {} from {}", backupId, location.place());

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -77,19 +78,24 @@ record KnownMounts(
     List<String> bare = folders.stream().takeWhile(folder -> !mounted.contains(folder)).toList();
     List<String> noted = new ArrayList<>(List.of(PLACE + place));
     List<String> mounts = new ArrayList<>();
+    List<String> absent = new ArrayList<>(bare);
     if (bare.size() < folders.size()) {
       String point = folders.get(bare.size());
-      mounts.add(MOUNT + point);
-      noted.addAll(List.of(MOUNT + point, seenHere(point)));
+      int layers = Collections.frequency(mounted, point);
+      for (int layer = 1; layer <= layers; layer++) {
+        mounts.add(MOUNT + layered(point, layer));
+        noted.addAll(List.of(mounts.getLast(), seenHere(layered(point, layer))));
+      }
+      absent.add(layered(point, layers + 1));
     }
     if (newPlace) {
-      return new Notes(noted, bare.stream().flatMap(this::notesOf).toList(), mounts);
+      return new Notes(noted, absent.stream().flatMap(this::notesOf).toList(), mounts);
     }
     if (!mounted.isEmpty()) {
       requireListedMounts(place, real, bare);
     }
     boolean ownDisk = device(existingPart(real)).equals(device(root));
-    for (String point : bare) {
+    for (String point : absent) {
       if (remembersAny(notesOf(point))) {
         // Another gateway may mount the same share at another depth. Then the newest backup here is
         // one that went to that mount, which no folder under an absent mount has.
@@ -108,6 +114,11 @@ record KnownMounts(
           place);
     }
     return new Notes(noted, List.of(), mounts);
+  }
+
+  /// A share may be mounted on top of another mount, such as a container's volume.
+  private static String layered(String point, int layer) {
+    return layer == 1 ? point : "%s (layer %d)".formatted(point, layer);
   }
 
   private Stream<String> notesOf(String point) {

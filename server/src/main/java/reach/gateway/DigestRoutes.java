@@ -63,11 +63,10 @@ record DigestRoutes(Backend backend) {
     }
     Outcome read = backend.manifest().submit(new Command.ReadDigests(), deadline);
     DigestCase current = requireNonNull(read.digests()).caseOf(setting.length());
-    // That read may have told of a rise. A leader on 0.7.0 tells only of erasures that are purged.
+    // That read may have told of a rise.
     if (FormatLevel.current() < FormatLevel.SECOND
         && DigestUse.foldsAnew(current, setting.letterCase())
-        && (read.number() > 0
-            || backend.manifest().submit(new Command.ReadPurged(), deadline).number() > 0)) {
+        && read.number() == 0) {
       throw new Refusal(
           Reason.CONFLICT,
           "households that were erased in another case could come back; finish the upgrade with `reach upgrade`, and then set the case");

@@ -90,7 +90,8 @@ public sealed interface Command {
   /// The outcome's number is the pin period in seconds, or 0 if none has been set.
   record ReadPinPeriod() implements Query {}
 
-  /// The outcome has the settings of digests. Its number is 1 if households may have been erased.
+  /// The outcome has the settings of digests. Its number is 1 if no household was ever erased.
+  /// Release 0.7.0 always gives 0.
   record ReadDigests() implements Query {}
 
   /// Allows a length of digest, and sets its case. It is refused if stored households could get

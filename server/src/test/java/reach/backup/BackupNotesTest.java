@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.archive.ListName;
 import reach.manifest.Command;
 import reach.manifest.Configs;
@@ -61,5 +62,13 @@ class BackupNotesTest {
     notes.note(5, ELSEWHERE.digest());
     assertThat(notes.remembers(LOST)).isTrue();
     assertThat(apply(new Command.FindBackup(10))).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Release 0.7.0 notes only the number, which the catalog has already")
+  void theOlderReleasesBackupOfASnapshotThatThisOneSavedFirstIsNoRollBack() {
+    notes.note(5, ELSEWHERE.digest());
+    apply(new Command.NoteBackup(5));
+    assertThat(notes.remembers(LOST)).isTrue();
   }
 }

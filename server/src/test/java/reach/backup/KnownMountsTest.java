@@ -184,4 +184,16 @@ class KnownMountsTest {
   void aFirstBackupToAMountThatIsAbsentAndUnlistedIsRefused() {
     assertThatThrownBy(() -> backUpToEmpty(share)).hasMessageContaining("not mounted");
   }
+
+  @Test
+  void aShareOnTopOfAnotherMountIsMissed() throws IOException {
+    mount(share);
+    Files.writeString(table, Files.readString(table).repeat(2));
+    backUpToEmpty(share);
+
+    mount(share);
+    assertThatThrownBy(() -> backUpToEmpty(share)).hasMessageContaining("is not mounted");
+    backUp(share, true, true);
+    backUp(share, false, false);
+  }
 }

@@ -70,6 +70,8 @@ class BackupsTest extends WithGateway {
     assertThat(server.asked).isEmpty();
     json(server.get("/v1/tokens"), 200);
     json(server.get("/v1/voters"), 200);
+    assertThat(server.post("/v1/upgrade?timeout_ms=100", "{}").body())
+        .doesNotContain("being restored");
     json(server.post("/v1/restores", TO_FOLDER), 202);
 
     apply(new Command.FinishRestore(1L << 40));

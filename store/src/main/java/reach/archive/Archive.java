@@ -173,6 +173,18 @@ public final class Archive implements AutoCloseable {
     }
   }
 
+  /// Empty if both of its copies are damaged or gone. A place that fails to answer is refused.
+  Optional<Backup> readUnlessDamaged(ListName list) {
+    Optional<Backup> backup = readIfPossible(list);
+    for (Copy copy : backup.isPresent() ? List.<Copy>of() : List.of(Copy.FINAL, Copy.SPARE)) {
+      Optional<byte[]> stored = get(copy.path(list), MAX_LIST_BYTES);
+      if (stored.flatMap(Backup::unseal).isPresent()) {
+        return Optional.of(parse(list, copy.path(list), stored.get()));
+      }
+    }
+    return backup;
+  }
+
   Optional<Backup> readIfThere(ListName list, Copy copy) {
     String path = copy.path(list);
     return get(path, MAX_LIST_BYTES).map(stored -> parse(list, path, stored));

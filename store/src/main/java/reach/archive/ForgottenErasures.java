@@ -3,8 +3,10 @@ package reach.archive;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import reach.api.DigestSettings;
 import reach.base.Refusal;
 
 /// The erasures that a place's backups list, and that a cluster may have lost since, when it was
@@ -14,26 +16,38 @@ import reach.base.Refusal;
 /// @param cluster the name of the one that is being backed up
 /// @param abandoned from [Succession#abandonedSeries]
 /// @param ancestor whether it once had some other name
+/// @param skipUnreadable whether the operator will do without the pages that cannot be read
 public record ForgottenErasures(
-    Archive archive, String cluster, long abandoned, Predicate<String> ancestor) {
+    Archive archive,
+    String cluster,
+    long abandoned,
+    Predicate<String> ancestor,
+    boolean skipUnreadable) {
+
+  /// @param digests the cluster's settings, marked if the pages come from another case
+  public record Carried(List<Chunk> pages, DigestSettings digests) {}
 
   /// Saves the pages that a new backup's own groups lack.
-  public List<Chunk> carry(List<Backup.Group> own, ChunkWriter writer) {
+  public Carried carry(List<Backup.Group> own, DigestSettings digests, ChunkWriter writer) {
     Set<String> held = new HashSet<>();
     own.forEach(group -> group.erased().forEach(page -> held.add(page.sha256())));
     List<Chunk> carried = new ArrayList<>();
-    for (Chunk page : pages()) {
-      if (held.add(page.sha256())) {
-        carried.add(writer.save(load(page)));
+    boolean otherCase = false;
+    for (Carried earlier : earlier()) {
+      for (Chunk page : earlier.pages()) {
+        if (held.add(page.sha256())) {
+          load(page).map(writer::save).ifPresent(carried::add);
+          otherCase |= digests.mayMissErasuresOf(earlier.digests());
+        }
       }
     }
-    return carried;
+    return new Carried(carried, otherCase ? digests.asRefolded() : digests);
   }
 
-  /// A series loses no erasure, so its last list that can be read speaks for it.
-  private List<Chunk> pages() {
+  /// A series loses no erasure, so its last sound list speaks for it.
+  private List<Carried> earlier() {
     List<ListName> lists = archive.lists();
-    List<Chunk> pages = new ArrayList<>();
+    List<Carried> earlier = new ArrayList<>();
     Set<Long> done = new HashSet<>();
     for (ListName list : lists.reversed()) {
       boolean same = list.cluster().equals(cluster);
@@ -41,30 +55,30 @@ public record ForgottenErasures(
         done.add(list.series());
         continue;
       }
-      boolean continued =
-          same && list.series() == lists.getLast().series() && list.series() != abandoned;
-      archive
-          .readIfPossible(list)
-          .ifPresent(
-              backup -> {
-                done.add(list.series());
-                pages.addAll(backup.carriedErasures());
-                if (!continued) {
-                  backup.groups().forEach(group -> pages.addAll(group.erased()));
-                }
-              });
+      Optional<Backup> backup = archive.readUnlessDamaged(list);
+      if (backup.isPresent()) {
+        done.add(list.series());
+        List<Chunk> pages = new ArrayList<>(backup.get().carriedErasures());
+        if (!same || list.series() != lists.getLast().series() || list.series() == abandoned) {
+          backup.get().groups().forEach(group -> pages.addAll(group.erased()));
+        }
+        earlier.add(new Carried(pages, backup.get().digests()));
+      }
     }
-    return pages;
+    return earlier;
   }
 
-  private byte[] load(Chunk page) {
+  private Optional<byte[]> load(Chunk page) {
     try {
-      return archive.load(page);
+      return Optional.of(archive.load(page));
     } catch (Refusal cause) {
+      if (skipUnreadable) {
+        return Optional.empty();
+      }
       throw new Refusal(
           cause.reason(),
           ("the erasures from before this cluster went back cannot be read: %s. Put that object back,"
-                  + " or send those erasures again and use another place.")
+                  + " or send those erasures again, back up with --new-place, and prune the older backups.")
               .formatted(cause.detail()));
     }
   }

@@ -35,6 +35,7 @@ public final class LaterErasures {
   private final ListName restored;
   private final Backup own;
   private final boolean skipUnreadable;
+  private boolean otherCase;
   private final NavigableSet<ListName> later = new TreeSet<>();
 
   /// Those whose erasures have been read in full, and so are never skipped.
@@ -71,6 +72,11 @@ public final class LaterErasures {
     return !later.isEmpty() || !own.carriedErasures().isEmpty();
   }
 
+  /// Whether any that were read came from a cluster with another case of digests.
+  public boolean haveAnotherCase() {
+    return otherCase;
+  }
+
   /// Refuses for the damage that is cheap to find.
   ///
   /// @param step runs before each chunk is read
@@ -96,6 +102,9 @@ public final class LaterErasures {
       try {
         Backup backup = archive.readEither(list);
         Part part = partOf(backup, taken);
+        otherCase |=
+            !partOf(backup, Set.of()).groups().isEmpty()
+                && own.digests().mayMissErasuresOf(backup.digests());
         use.accept(part);
         part.chunks().forEach(chunk -> taken.add(chunk.sha256()));
         if (backup.listsErasures()) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reach.api.DigestSettings;
 import reach.base.Json;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -71,15 +72,61 @@ class LaterErasuresTest {
   @Test
   void aBackupCarriesTheErasuresOfItsOwnPastAndNoStrangers() {
     backUp(7, "forgotten");
+    assertThat(carry(new ForgottenErasures(archive, "a", 0, _ -> false, false))).isEmpty();
+    assertThat(carry(new ForgottenErasures(archive, "a", 1, _ -> false, false))).hasSize(1);
+    assertThat(carry(new ForgottenErasures(archive, "b", 0, "a"::equals, false))).hasSize(1);
+    assertThat(carry(new ForgottenErasures(archive, "b", 0, _ -> false, false))).isEmpty();
+  }
+
+  @Test
+  void aListThatFailsToComeIsNotTakenForOneWithNothingToCarry() {
+    backUp(7, "forgotten");
+    Archive failing =
+        TestBackups.open(
+            place,
+            (operation, _) -> {
+              if (operation.equals("get")) {
+                throw new IOException("slow down");
+              }
+            });
+    assertThatThrownBy(() -> carry(new ForgottenErasures(failing, "a", 1, _ -> false, false)))
+        .hasMessageContaining("slow down");
+  }
+
+  @Test
+  void aLostPageIsLeftBehindOnlyIfTheOperatorSaysSo() {
+    archive.delete(
+        archive.read(backUp(7, "forgotten")).groups().getFirst().erased().getFirst().path());
+    assertThatThrownBy(() -> carry(new ForgottenErasures(archive, "a", 1, _ -> false, false)))
+        .hasMessageContaining("--new-place");
+    assertThat(carry(new ForgottenErasures(archive, "a", 1, _ -> false, true))).isEmpty();
+  }
+
+  @Test
+  void erasuresFromAnotherCaseOfDigestsAreMarked() {
+    ListName same = backUp(7, "erased");
+    var later = new LaterErasures(archive, first, false);
+    later.check(() -> {});
+    assertThat(later.haveAnotherCase()).isFalse();
+
+    var json = (ObjectNode) Json.MAPPER.readTree(Json.write(archive.read(same)));
+    json.withObject("digests").put("other_lengths", "as_written");
+    archive.finish(
+        Json.read(Json.write(json), Backup.class), BackupGeneration.join(archive), 0, false);
+    later.check(() -> {});
+    assertThat(later.haveAnotherCase()).isTrue();
+    assertThat(
+            carried(new ForgottenErasures(archive, "a", 1, _ -> false, false)).digests().refolded())
+        .isTrue();
+  }
+
+  private List<Chunk> carry(ForgottenErasures forgotten) {
+    return carried(forgotten).pages();
+  }
+
+  private ForgottenErasures.Carried carried(ForgottenErasures forgotten) {
     var writer = new ChunkWriter(archive, BackupGeneration.join(archive), List.of());
-    assertThat(new ForgottenErasures(archive, "a", 0, _ -> false).carry(List.of(), writer))
-        .isEmpty();
-    assertThat(new ForgottenErasures(archive, "a", 1, _ -> false).carry(List.of(), writer))
-        .hasSize(1);
-    assertThat(new ForgottenErasures(archive, "b", 0, "a"::equals).carry(List.of(), writer))
-        .hasSize(1);
-    assertThat(new ForgottenErasures(archive, "b", 0, _ -> false).carry(List.of(), writer))
-        .isEmpty();
+    return forgotten.carry(List.of(), DigestSettings.NEW, writer);
   }
 
   @Test

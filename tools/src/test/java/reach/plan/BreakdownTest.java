@@ -152,26 +152,27 @@ class BreakdownTest {
       ReachAnswer fair = countedAsFair(request, seed);
       assertThat(fair.exact()).isEqualTo(exact || !sampled);
       for (ReachAnswer answer : List.of(fair, lab.reach(request, Ask.seeded(seed)))) {
-      var margin = within(answer.exact() ? 0 : depth.getFirst() / 50);
-      assertThat(answer.targetHouseholds())
-          .isCloseTo(members, within(answer.exact() ? 0 : members / 50));
-      assertThat(answer.segments().stream().mapToLong(Part::gain).sum()).isEqualTo(answer.reach());
-      assertThat(answer.depth())
-          .startsWith(answer.reach())
-          .zipSatisfy(depth, (told, truth) -> assertThat(told).isCloseTo(truth, margin));
-      assertThat(answer.segments())
-          .zipSatisfy(
-              parts,
-              (told, truth) -> {
-                assertThat(told.id()).isEqualTo(truth.id());
-                assertThat(told.size()).isEqualTo(truth.size());
-                assertThat(told.inTarget()).isCloseTo(truth.inTarget(), margin);
-                assertThat(told.gain()).isCloseTo(truth.gain(), margin);
-                assertThat(told.unique()).isCloseTo(truth.unique(), margin);
-                assertThat(List.of(told.unique(), told.gain(), told.inTarget(), told.size()))
-                    .isSorted();
-              });
-}
+        var margin = within(answer.exact() ? 0 : depth.getFirst() / 50);
+        assertThat(answer.targetHouseholds())
+            .isCloseTo(members, within(answer.exact() ? 0 : members / 50));
+        assertThat(answer.segments().stream().mapToLong(Part::gain).sum())
+            .isEqualTo(answer.reach());
+        assertThat(answer.depth())
+            .startsWith(answer.reach())
+            .zipSatisfy(depth, (told, truth) -> assertThat(told).isCloseTo(truth, margin));
+        assertThat(answer.segments())
+            .zipSatisfy(
+                parts,
+                (told, truth) -> {
+                  assertThat(told.id()).isEqualTo(truth.id());
+                  assertThat(told.size()).isEqualTo(truth.size());
+                  assertThat(told.inTarget()).isCloseTo(truth.inTarget(), margin);
+                  assertThat(told.gain()).isCloseTo(truth.gain(), margin);
+                  assertThat(told.unique()).isCloseTo(truth.unique(), margin);
+                  assertThat(List.of(told.unique(), told.gain(), told.inTarget(), told.size()))
+                      .isSorted();
+                });
+      }
     }
   }
 

@@ -18,7 +18,7 @@ class NearTieByDefaultTest extends NearTieTest {
 
   @Override
   void checkScanned(long pairs, long limit) {
-    assertThat(pairs).as("with a trial").isLessThan(6 * limit);
+    assertThat(pairs).as("with a trial").isLessThan(18_200_000);
     if (pairs >= limit) {
       throw new TrialReadsTheCrowd();
     }

@@ -1,6 +1,5 @@
 package reach.plan;
 
-import reach.sketch.SketchSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import reach.api.PlanRequest;
 import reach.sketch.Household;
+import reach.sketch.SketchSpec;
 import reach.study.Lab;
 
 /// Under the default settings, no [Trap] costs a plan 3% of its reach or its count 2%.

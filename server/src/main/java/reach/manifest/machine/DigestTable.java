@@ -57,9 +57,7 @@ final class DigestTable {
     }
     settings = settings.with(length, chosen);
     if (erased && DigestUse.foldsAnew(current, chosen)) {
-      settings =
-          new DigestSettings(
-              settings.lengths(), settings.otherLengths(), true, settings.lookAlikes());
+      settings = settings.asRefolded();
     }
   }
 

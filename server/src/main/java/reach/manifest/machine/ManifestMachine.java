@@ -360,7 +360,7 @@ public final class ManifestMachine implements StateMachine {
       }
       case Command.ReadDigests() -> {
         return new Result(
-            mayHaveErased() ? 1 : 0, List.of(), null, requests.digests().settings(), null);
+            mayHaveErased() ? 0 : 1, List.of(), null, requests.digests().settings(), null);
       }
       case Command.SetDigestCase(var setting, var replacing) ->
           requests
