@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /// The same catalogs, seeds and limits, for the plan that users get.
+@SuppressWarnings("JUnitMethodInvoked") // Overrides only mark the inherited tests.
 class NearTieByDefaultTest extends NearTieTest {
   /// The one failure that is expected, so that a loss of quality still shows.
   static final class TrialReadsTheCrowd extends RuntimeException {}
