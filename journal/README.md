@@ -300,3 +300,113 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 ### The manual
 
 - [The manual contradicted itself in eleven places](bugs/manual-contradicts-itself.md)
+
+### Fixed or tried for 0.8.0
+
+- [An accepted loss did not revive a catalog from before a change of voters](bugs/accepted-loss-elects-by-former-voters.md)
+- [Adding a pod undid `--reissue-days`](bugs/adding-a-pod-undoes-reissue-days.md)
+- [An erasure missed households behind an apostrophe](bugs/apostrophe-hides-a-household.md)
+- [A backup made after a roll-back brought erased households back](bugs/backup-after-a-roll-back-lacks-erasures.md)
+- [A backup to another place hid a roll-back](bugs/backup-elsewhere-hides-a-roll-back.md)
+- [A backup had the case of digests from its end](bugs/backup-has-a-later-case.md)
+- [A digest in Base64 counted apart from its hexadecimal form](bugs/base64-digests-count-twice.md)
+- [`check` failed on a disk that was mounted read-only](bugs/check-needs-a-writable-disk.md)
+- [`check` did not read `members/`](bugs/check-skips-members.md)
+- [A file's counter was taken for a part of its time](bugs/counter-taken-for-minutes.md)
+- [A broken connection to S3 passed for an answer](bugs/cut-reply-of-s3-passes-for-an-answer.md)
+- [Under a rule of expiry, one flipped bit in each copy's change log lost the group](bugs/dated-parts-cannot-be-mended.md)
+- [A log node's drain did not end while a replica was down](bugs/drain-of-a-log-node-never-ends.md)
+- [On top of a bought plan, `quality_floor` is false](bugs/earlier-picks-lower-the-ceiling.md)
+- [A question that holds an earlier plan's picks gets a reach up to 3.9% out](bugs/earlier-picks-sway-the-reach.md)
+- [Ended rows loaded as adds](bugs/ended-rows-under-usual-names.md)
+- [Ending a rule of expiry listed every name under its prefix, in every replica](bugs/ending-a-rule-lists-every-name.md)
+- [A restore undoes erasures made after the last backup](bugs/erasure-after-the-last-backup.md)
+- [An erasure took its household's days from earlier snapshots](bugs/erasure-takes-days-from-pinned-snapshots.md)
+- [A list that held only an error message replaced its segment](bugs/error-text-replaces-a-segment.md)
+- [`scripts/faults` did not compile](bugs/fault-script-does-not-compile.md)
+- [`forget` in a pod forgot the node, and then failed](bugs/forget-fails-in-a-pod.md)
+- [A full live feed blocked moves and `status`](bugs/full-feed-blocks-status-and-moves.md)
+- [A wrong load that filled a shard node could not be reverted](bugs/full-node-cannot-be-reverted.md)
+- [A shard disk that had filled stayed full](bugs/full-shard-disk-stays-full.md)
+- [Three giant households make a plan for 600 customers get 413](bugs/giants-make-a-small-plan-loop.md)
+- [The guard against shrinking counted rows that expiry drops](bugs/guard-counts-rows-that-expire.md)
+- [A commit's guard missed pairs that were saved just before it](bugs/guard-misses-pairs-just-before-a-commit.md)
+- [Half of the shard nodes were emptied for lag](bugs/half-the-nodes-emptied-for-lag.md)
+- [With half of four voters dead, gateways did not refuse at once](bugs/half-the-voters-is-no-quorum.md)
+- [The harness did not notice that a fault had upgraded a gateway](bugs/harness-misses-an-early-upgrade.md)
+- [A hidden family leaves default plans at 91.5% of greedy](bugs/hidden-family-gets-under-95.md)
+- [One node's hung disk hung a restore](bugs/hung-disk-hangs-a-restore.md)
+- [IDs above a header were skipped as its title](bugs/ids-above-a-header-skipped.md)
+- [A valid plan got 400, since include was checked without exclude.words](bugs/include-checked-without-exclude-words.md)
+- [Three exports that showed they were incomplete replaced a segment](bugs/incomplete-exports-replace-segments.md)
+- [`init` waited for a forgotten voter, and not for a missing one](bugs/init-waits-for-the-wrong-voters.md)
+- [The Kafka consumer never committed a backfill, and stopped at empty households](bugs/kafka-backfill-never-commits.md)
+- [The Kafka consumer skipped messages after its topic was made again](bugs/kafka-offsets-outlive-their-messages.md)
+- [Keys with figures ran voters out of memory](bugs/keys-with-figures-fill-a-voter.md)
+- [One late Raft packet made the leader forget added voters](bugs/late-raft-notice-takes-voters-back.md)
+- [On millions of small like segments, 80 planners wait over 30 s](bugs/like-segments-outlast-the-30-seconds.md)
+- [Lists of segments were read as raw lines](bugs/lists-of-segments-read-raw.md)
+- [A stream whose header came early lost its guards](bugs/lone-header-of-a-stream.md)
+- [One legal plan ended a gateway with a heap of 384 MiB](bugs/long-answer-fills-the-heap.md)
+- [The case of stored IDs changed with no `--force`](bugs/look-alike-ids-change-case-unforced.md)
+- [Under lowest billing, plans took a segment's cost as fixed](bugs/lowest-billing-takes-costs-as-fixed.md)
+- [A mended replica lost the days that it had borrowed](bugs/mended-days-are-lost-at-a-purge.md)
+- [Some input is misread with no sign of it](bugs/misreadings-with-no-sign.md)
+- [A move whose target could not copy was never cancelled](bugs/move-that-cannot-copy-pins-the-log.md)
+- [A move to a third lagging node stuck](bugs/move-to-a-third-lagging-node-sticks.md)
+- [A new case of digests let erased households back in](bugs/new-case-undoes-an-erasure.md)
+- [A prefix's commit and a revert missed a segment that was first named just before them](bugs/new-segment-escapes-a-prefix.md)
+- [Three nodes did not answer for 90 s after a voter's replacement](bugs/nodes-silent-after-a-voters-replacement.md)
+- [Offsets from UTC in files' names were ignored](bugs/offsets-in-file-names-ignored.md)
+- [An old backup under an absent mount turned the guard off](bugs/old-backup-passes-for-an-absent-mount.md)
+- [A copy of a voter's folder gave the secrets of issued tokens](bugs/old-folder-gives-token-secrets.md)
+- [One token's large requests got other tokens' small ones refused](bugs/one-token-takes-a-class-of-memory.md)
+- [Overlapping bands make a race take a round for each pick](bugs/overlapping-bands-take-a-round-a-pick.md)
+- [Parts that could not be unpacked were skipped, and notes loaded](bugs/packed-parts-skipped.md)
+- [The page planned a budget of 400,50 as 40,050](bugs/page-drops-a-decimal-comma.md)
+- [A shared link gave other picks under another token](bugs/page-link-depends-on-the-token.md)
+- [The page failed on some saved plans, and gave wrong reasons](bugs/page-misreports-saved-plans.md)
+- [Words and a prefix in "Never pick" undid each other](bugs/page-words-undo-an-excluded-prefix.md)
+- [Parquet's removals loaded as adds](bugs/parquet-skips-guards-of-text.md)
+- [A partition lost in silence to a rival column](bugs/partition-loses-to-a-column.md)
+- [One paused node made bulk batches wait over 3 s longer](bugs/paused-node-holds-bulk-batches.md)
+- [In a pool of over 200,000 segments, a plan stops at 29 picks of 600](bugs/plan-stops-short-on-sampled-rows.md)
+- [A log node's poll stayed at a paused leader](bugs/poll-stays-at-a-paused-leader.md)
+- [A priced plan bought dear copies that added nobody](bugs/priced-plan-buys-dear-copies.md)
+- [A plan with a budget missed a family among more rivals than it could hold](bugs/priced-ties-among-too-many-rivals.md)
+- [A proved plan with a budget had a floor of 0.02](bugs/proved-budget-plan-has-a-low-floor.md)
+- [Purged households' pairs came back into a place](bugs/purged-pairs-return-through-a-restore.md)
+- [The Python example died on a reply that was cut short](bugs/python-example-dies-on-a-cut-reply.md)
+- [Rate cards were misread or refused](bugs/rate-cards-misread.md)
+- [Nodes that could not serve were called ready](bugs/ready-but-unable-to-serve.md)
+- [An erasure in the wrong form found everyone when it was repeated](bugs/repeated-erasure-finds-everyone.md)
+- [Replicas that 0.7.0 had left different stayed so, and gateways kept wrong sizes](bugs/replicas-that-0.7.0-left-different.md)
+- [A node that kept restarting silenced `ReachQuorumLost`](bugs/restarts-silence-the-quorum-alert.md)
+- [A dead voter could not be replaced during a restore](bugs/restore-bars-a-change-of-voters.md)
+- [After a revert under a rule of expiry, pairs lost their days and replicas came to differ](bugs/reverted-pairs-lose-their-days.md)
+- [A revoked token's waiting requests were still carried out](bugs/revoked-tokens-requests-go-on.md)
+- [Printed objects, types, subtotals and null marks were saved](bugs/rows-that-are-no-pairs.md)
+- [A load from S3 gave up at one broken connection, and outwaited an outage many times](bugs/s3-load-gives-up-too-soon-or-too-late.md)
+- [A pick that fitted was ruled out by its sampled cost](bugs/sampled-cost-rules-out-a-pick.md)
+- [A screen under old bars settled a plan with a budget](bugs/screen-under-old-bars-settles-a-plan.md)
+- [An erasure missed the two households where lists were joined](bugs/seam-of-joined-lists.md)
+- [A setting barred a restore, and a restore forgot the pin period](bugs/settings-and-restores.md)
+- [SIGTERM dropped a request whose headers were arriving](bugs/sigterm-drops-a-begun-request.md)
+- [Five voters on images of their machines lost batches while the sixth node was away](bugs/six-nodes-lose-a-batch-on-images.md)
+- [A restore that was run again opened with expired pairs](bugs/slower-restore-adds-swept-pairs.md)
+- [A heap that was too small for a node's replicas crashed it at every start](bugs/small-heap-crashes-at-every-start.md)
+- [Sound exports were refused, with advice that did harm](bugs/sound-exports-refused.md)
+- [One team's refused removals stalled every team's feed](bugs/stale-fence-stalls-every-team.md)
+- [`status` failed while the founding token was replaced](bugs/status-fails-while-the-founding-token-is-replaced.md)
+- [An interrupted revert left its load open, and its repeat started over](bugs/stopped-revert-leaves-its-load-open.md)
+- [A team's commit replaced a segment outside its prefixes](bugs/team-commits-a-foreign-segment.md)
+- [With a team's token, delete said "Deleted" when nothing matched](bugs/teams-delete-claims-success.md)
+- [A team's unmatched listed a prefix that its picks came from](bugs/teams-unmatched-names-a-matching-prefix.md)
+- [A token could hold up its own revocation](bugs/token-delays-its-revocation.md)
+- [Two Kafka consumers reordered a pair that came from two partitions](bugs/two-kafka-consumers-reorder-a-pair.md)
+- [`load --op-column` reordered a pair whose UUID came in two cases](bugs/two-spellings-race-in-two-lanes.md)
+- [Two values in one cell loaded as one ID](bugs/two-values-in-one-cell.md)
+- [A group was lost when every copy had damage in its index, its tables or an open load](bugs/unshared-files-lose-a-group.md)
+- [A verbatim feed in another case counted twice](bugs/verbatim-digests-count-twice.md)
+- [A node that could not write `members/` took a vote, and never started again](bugs/vote-for-a-node-that-cannot-keep-it.md)
+- [A wide Parquet file was fetched from S3 once for each column of text](bugs/wide-parquet-is-fetched-for-each-column.md)

@@ -11,7 +11,9 @@ class ErasureAfterBackupIT extends WithCluster {
   static final class HouseholdIsBack extends RuntimeException {}
 
   @Test
-  @ExpectedToFail(value = "No copy of the erasure outlives its cluster", withExceptions = HouseholdIsBack.class)
+  @ExpectedToFail(
+      value = "No copy of the erasure outlives its cluster",
+      withExceptions = HouseholdIsBack.class)
   void aRestoreKeepsOutAHouseholdThatWasErasedAfterTheLastBackup() throws Exception {
     Path place = temp.resolve("place");
     up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
