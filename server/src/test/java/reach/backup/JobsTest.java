@@ -1,5 +1,6 @@
 package reach.backup;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -204,6 +205,15 @@ class JobsTest {
     assertThat(job.hasStalled()).isFalse();
     failing.set(true);
     assertThat(job.hasStalled()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "a hung job keeps its place's turn until the old mount answers", withExceptions = Refusal.class)
+  void aPlaceThatIsMountedAfreshServesThoughAJobStillHangsInIt() {
+    var turns = new PlaceTurns();
+    assertThat(turns.tryTake("/place", new Job(scheduler))).isTrue();
+    skippedNanos.addAndGet(Duration.ofDays(1).toNanos());
+    assertThat(turns.tryTake("/place", new Job(scheduler))).isTrue();
   }
 
   @Test

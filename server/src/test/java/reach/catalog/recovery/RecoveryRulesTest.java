@@ -1,5 +1,6 @@
 package reach.catalog.recovery;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.catalog.recovery.VoterReport.DiskState.BLANK;
 import static reach.catalog.recovery.VoterReport.DiskState.CURRENT;
@@ -306,6 +307,12 @@ final class RecoveryRulesTest {
           .map(voters -> new DiskMix(voters, first, Disk.AWAY))
           .forEach(mix -> assertThat(mix.losesTheBatch()).as("%s", mix).isFalse());
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "the restarted voter may be on an old image, so the silent one is awaited", withExceptions = AssertionError.class)
+  void aVoterThatRestartsOnItsOwnDiskGoesOnWhileOneOfThreeIsDown() {
+    assertThat(decide(3, BACK, RUNNING)).isNotInstanceOf(Wait.class);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package reach.store.engine.mend;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.store.StoreContract.checkReader;
@@ -273,16 +275,21 @@ class MendingTest {
     checkFrom(model.snapshots());
   }
 
-  /// A limit: a copy with no index cannot tell which of its runs count, nor at which snapshot.
   @Test
-  void anOldPairThatOnlyACopyWithNoIndexHasIsRefusedAndNeverLeftOut() throws IOException {
+  @ExpectedToFail(value = "a copy with no index cannot tell which of its runs count, nor at which snapshot", withExceptions = Refusal.class)
+  void anOldPairComesFromACopyWithNoIndex() throws IOException {
     expireThrough(model.snapshots());
     Files.delete(other.resolve(IndexFormat.FILE));
     for (Run run : inIndex(Index::liveRuns)) {
       flip(run.file().path(), 22);
     }
-    assertThatThrownBy(() -> mend(List.of(other), true)).isInstanceOf(Refusal.class);
-    new ClosedCopy(dir, LIMITS).assertIsRefusedAsDamaged();
+    try {
+      assertThat(mend(List.of(other), true)).isTrue();
+    } catch (Refusal unable) {
+      new ClosedCopy(dir, LIMITS).assertIsRefusedAsDamaged();
+      throw unable;
+    }
+    assertThatNoException().isThrownBy(() -> checkFrom(model.snapshots()));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package reach.store.engine.mend;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.store.engine.mend.ClosedCopy.flip;
@@ -239,9 +241,9 @@ class PartLogsTest {
     }
   }
 
-  /// A limit: a part has its changes first, so parts do not show the snapshot's order.
   @Test
-  void aWholeSnapshotThatStagesBetweenItsChangesIsRefusedIfOnlyPartsAreLeft() throws IOException {
+  @ExpectedToFail(value = "a part has its changes first, so parts do not show the snapshot's order", withExceptions = Refusal.class)
+  void aWholeSnapshotThatStagesBetweenItsChangesComesFromParts() throws IOException {
     byte[] mixed =
         SliceFormat.join(
             List.of(
@@ -251,9 +253,14 @@ class PartLogsTest {
     ClosedCopy damaged = applied(2_000, mixed);
     flip(damaged.logs().getFirst(), 30);
     ClosedCopy inParts = applied(100, mixed);
-    assertThatThrownBy(() -> damaged.mend(inParts)).isInstanceOf(Refusal.class);
-    damaged.assertIsRefusedAsDamaged();
-    assertThat(damaged.mend(applied(2_000, mixed))).isTrue();
+    ClosedCopy whole = applied(2_000, mixed);
+    try {
+      assertThat(damaged.mend(inParts)).isTrue();
+    } catch (Refusal unable) {
+      damaged.assertIsRefusedAsDamaged();
+      assertThatNoException().isThrownBy(() -> assertThat(damaged.mend(whole)).isTrue());
+      throw unable;
+    }
   }
 
   /// Its frame is in the open generation, which has no runs.
