@@ -9,24 +9,27 @@ import java.util.Optional;
 final class FullDisks {
   private FullDisks() {}
 
-  /// Why no pairs may be added. One full copy of three is a failure like any other, and stops none.
+  /// Why no pairs may be added.
   static Optional<String> obstacle(Observation observation) {
     return observation
         .groups()
-        .mapToObj(group -> obstacle(observation.layout().placement(group).holders(), observation))
-        .flatMap(Optional::stream)
-        .findFirst();
+        .mapToObj(group -> stoppingAdds(group, observation))
+        .filter(full -> !full.isEmpty())
+        .findFirst()
+        .map(
+            full ->
+                "the disk is nearly full on %s. Abandon open loads, shorten the pin period, or add disk or shard nodes."
+                    .formatted(String.join(", ", full)));
   }
 
-  private static Optional<String> obstacle(List<String> holders, Observation observation) {
+  /// A group's nearly full holders, if they are most. One full copy of three is a failure like any
+  /// other, and stops no add.
+  static List<String> stoppingAdds(int group, Observation observation) {
+    List<String> holders = observation.layout().placement(group).holders();
     List<String> full =
         holders.stream()
             .filter(node -> observation.shard(node).filter(it -> it.spareBytes() < 0).isPresent())
             .toList();
-    return 2 * full.size() <= holders.size()
-        ? Optional.empty()
-        : Optional.of(
-            "the disk is nearly full on %s. Abandon open loads, shorten the pin period, or add disk or shard nodes."
-                .formatted(String.join(", ", full)));
+    return 2 * full.size() <= holders.size() ? List.of() : full;
   }
 }

@@ -106,7 +106,18 @@ final class GroupMoves {
       bestTarget(group, outgoing, node -> capacity.hasRoom(node, group, inHeapOf(node), coping))
           .filter(target -> needed || !isOnProbation(target))
           .ifPresent(target -> move(group, new Placement(holders, target.name(), outgoing)));
+    } else if (hasSource) {
+      FullDisks.stoppingAdds(group, observation).stream().findFirst().ifPresent(full -> relieve(full, group));
     }
+  }
+
+  /// With adds stopped, a nearly full disk never comes to fail. The target needs room for the
+  /// tables too, or it would be as full, and hand the group back.
+  private void relieve(String full, int group) {
+    List<String> holders = layout.placement(group).holders();
+    long needed = observation.roomFor(group) + observation.shard(full).orElseThrow().households().tableBytes(group);
+    bestTarget(group, full, node -> roomOn(node) >= needed && capacity.hasRoom(node, group, inHeapOf(node), holders))
+        .ifPresent(target -> move(group, new Placement(holders, target.name(), full)));
   }
 
   /// Whether a copy is as far as the group's middle one, which in an overload lags too.
@@ -172,7 +183,7 @@ final class GroupMoves {
   }
 
   private boolean mustLeave(String node, int group) {
-    return cannotKeep(node, group) || layout.isDraining(node) || lag.lagging().contains(node);
+    return cannotKeep(node, group) || layout.isDraining(node) || lag.lagging().contains(node) || FullDisks.stoppingAdds(group, observation).contains(node);
   }
 
   private boolean isOnProbation(Member node) {
@@ -193,7 +204,7 @@ final class GroupMoves {
   /// Among the nodes with room, prefers one that is not on probation, then another failure domain,
   /// then a light load, then a triple that is already in use.
   private Optional<Member> bestTarget(
-      int group, @Nullable String outgoing, Predicate<String> hasHeap) {
+      int group, @Nullable String outgoing, Predicate<String> fits) {
     List<String> holders = layout.placement(group).holders();
     long needed = observation.roomFor(group);
     List<String> staying = without(holders, outgoing);
@@ -205,7 +216,7 @@ final class GroupMoves {
     }
     return targets.stream()
         .filter(node -> !holders.contains(node.name()) && roomOn(node.name()) >= needed)
-        .filter(node -> hasHeap.test(node.name()) && !observation.cannotCopy(node.name(), group))
+        .filter(node -> fits.test(node.name()) && !observation.cannotCopy(node.name(), group))
         .min(
             Comparator.comparing(this::isOnProbation)
                 .thenComparing(node -> layout.sharesDomain(node, staying))

@@ -76,6 +76,7 @@ final class CopyChecker {
       return Timing.CHECK_PERIOD.dividedBy(open.size());
     }
     if (comparison.otherIsSounder()) {
+      replicas.sounderPeers().put(next.replica.claim().group(), next.peer);
       next.replica
           .store()
           .markUnusable("its pairs or days differ from those on " + next.peer.name());

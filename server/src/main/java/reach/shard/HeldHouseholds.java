@@ -38,6 +38,9 @@ public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer
 
   private static final int LEAST_BYTES_EACH = 30;
 
+  /// A store deletes no change log before it has saved its tables, beside the old ones.
+  static final int TABLE_BYTES_A_HOUSEHOLD = 16;
+
   /// For replicas that have forgotten none.
   public HeldHouseholds(long limit, Map<Integer, Long> byGroup) {
     this(limit, byGroup, byGroup);
@@ -59,6 +62,11 @@ public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer
     boolean gateway = host.config().self().has(Role.GATEWAY);
     long room = Math.max(heapBytes - FIXED_BYTES, heapBytes / 2);
     return Math.min(MOST, room / (gateway ? BYTES_EACH_BESIDE_A_GATEWAY : BYTES_EACH));
+  }
+
+  /// The disk that a group's replica needs to save its tables again.
+  public long tableBytes(int group) {
+    return TABLE_BYTES_A_HOUSEHOLD * byGroup.getOrDefault(group, 0L);
   }
 
   /// The most that this process can open at all.

@@ -1,5 +1,6 @@
 package reach.shard;
 
+import reach.cluster.Member;
 import static reach.base.Checks.invariant;
 
 import java.util.List;
@@ -21,6 +22,7 @@ final class Replicas {
   private final Host host;
   private final ConcurrentNavigableMap<Integer, Replica> byGroup = new ConcurrentSkipListMap<>();
   private final Map<Integer, Long> tooLarge = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Member> sounderPeers = new ConcurrentSkipListMap<>();
   private final Conversions conversions;
   private final long householdLimit;
   private final AtomicBoolean outOfHeap = new AtomicBoolean();
@@ -40,6 +42,11 @@ final class Replicas {
   /// By group, the households of each replica that stays closed because the heap cannot hold it.
   Map<Integer, Long> tooLarge() {
     return tooLarge;
+  }
+
+  /// By group, the peer that a replica [gave way to][CopyChecker], until it has been rebuilt.
+  Map<Integer, Member> sounderPeers() {
+    return sounderPeers;
   }
 
   /// How many households a further replica may have.

@@ -1,5 +1,6 @@
 package reach.sim;
 
+import reach.store.DayDigest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -54,6 +55,11 @@ class FakeStore implements Store {
   BooleanSupplier mergesFail = () -> false;
   LongSupplier householdsPerSlice = () -> 0;
   Set<Long> loads = Set.of();
+  Runnable pinning = () -> {};
+
+  /// The pairs that it claims to have kept past their day.
+  long overduePairs;
+
   IntConsumer applying = _ -> {};
   private int flushedSlices;
   private long horizon;
@@ -257,7 +263,18 @@ class FakeStore implements Store {
   }
 
   @Override
+  public boolean hasDays() {
+    return overduePairs > 0;
+  }
+
+  @Override
+  public DayDigest digest(long snapshot, int first, int last) {
+    return new DayDigest(overduePairs, 0, 0, 0);
+  }
+
+  @Override
   public Checkpoint checkpoint() {
+    pinning.run();
     pins++;
     return new Pinned(this, durable(), List.copyOf(files));
   }

@@ -44,6 +44,26 @@ class FullShardDisksTest {
   }
 
   @Test
+  void aGroupLeavesTheDisksThatStopAddsIfAnotherNodeHasRoom() {
+    play(
+        new Shape(7, 3, 3, 4, 1, 1, 7),
+        cluster -> {
+          cluster.clients.busy = false;
+          cluster.passSeconds(10);
+          long snapshot = add(cluster);
+          List<SimNode> full = cluster.holders(0).subList(0, 2);
+          full.forEach(node -> node.volume.full = true);
+
+          cluster.passSeconds(30);
+
+          assertThat(cluster.holders(0)).filteredOn(full::contains).hasSize(1);
+          assertThat(add(cluster)).isGreaterThan(snapshot);
+          full.forEach(node -> node.volume.full = false);
+          cluster.clients.busy = true;
+        });
+  }
+
+  @Test
   void aNodeThatCannotFlushForgoesJustTheAbandonedLoads() {
     play(
         THREE_SHARD_NODES,

@@ -46,6 +46,12 @@ final class SimNode {
   /// What each of its closed stores claims that it would keep in the heap.
   long householdsOnDisk;
 
+  /// The pairs that the next store to be opened claims to have kept past their day.
+  long overduePairs;
+
+  /// How often its stores have offered their files for a copy.
+  int offers;
+
   /// The loads that its stores claim to have, until they forgo them.
   final Set<Long> loads = new TreeSet<>();
 
@@ -136,6 +142,9 @@ final class SimNode {
                   FakeStore store = cluster.bug.store(disk, folder, identity);
                   store.mergesFail = () -> unmergeable.contains(folder);
                   store.loads = loads;
+store.pinning = () -> offers++;
+store.overduePairs = overduePairs;
+overduePairs = 0;
                   store.householdsPerSlice = () -> householdsPerSnapshot;
                   store.applying =
                       bytes -> {
