@@ -3,7 +3,6 @@ package reach.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.sim.ScenarioTest.play;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import reach.sim.Cluster.Shape;
 
@@ -15,20 +14,18 @@ class DifferingCopiesTest {
         cluster -> {
           cluster.await("truncation", () -> !cluster.progress().logIsWhole());
           SimNode sound = cluster.holders(0).getFirst();
-          List<SimNode> harmed = cluster.holders(0).subList(1, 3);
-          for (int round = 0; round < 8; round++) {
-            cluster.awaitHealthy();
-            sound.offers = 0;
-            for (SimNode node : harmed) {
-              node.kill();
-              node.overduePairs = 1;
-              node.start();
-            }
+          SimNode harmed = cluster.holders(0).get(1);
+          SimNode notUpgraded = cluster.holders(0).getLast();
+          notUpgraded.givesDigests = false;
+          for (int round = 1; round <= 6; round++) {
+            harmed.kill();
+            harmed.overduePairs = 1;
+            harmed.start();
 
-            cluster.passSeconds(20);
+            cluster.passSeconds(10);
 
-            assertThat(harmed).extracting(node -> node.offers).containsOnly(0);
-            assertThat(sound.offers).isEqualTo(2);
+            assertThat(notUpgraded.offers).isZero();
+            assertThat(sound.offers).isEqualTo(round);
           }
         });
   }

@@ -55,6 +55,7 @@ class FakeStore implements Store {
   BooleanSupplier mergesFail = () -> false;
   LongSupplier householdsPerSlice = () -> 0;
   Set<Long> loads = Set.of();
+  BooleanSupplier givesDigests = () -> true;
   Runnable pinning = () -> {};
 
   /// The pairs that it claims to have kept past their day.
@@ -269,6 +270,9 @@ class FakeStore implements Store {
 
   @Override
   public DayDigest digest(long snapshot, int first, int last) {
+    if (!givesDigests.getAsBoolean()) {
+ throw new Refusal(Reason.UNAVAILABLE, "it gives no digest");
+}
     return new DayDigest(overduePairs, 0, 0, 0);
   }
 

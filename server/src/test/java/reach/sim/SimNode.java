@@ -52,6 +52,9 @@ final class SimNode {
   /// How often its stores have offered their files for a copy.
   int offers;
 
+  /// Release 0.7.0 gives none.
+  boolean givesDigests = true;
+
   /// The loads that its stores claim to have, until they forgo them.
   final Set<Long> loads = new TreeSet<>();
 
@@ -142,6 +145,7 @@ final class SimNode {
                   FakeStore store = cluster.bug.store(disk, folder, identity);
                   store.mergesFail = () -> unmergeable.contains(folder);
                   store.loads = loads;
+store.givesDigests = () -> givesDigests;
 store.pinning = () -> offers++;
 store.overduePairs = overduePairs;
 overduePairs = 0;

@@ -316,6 +316,13 @@ final class RecoveryRulesTest {
   }
 
   @Test
+  @ExpectedToFail(value = "the voters' disks may all be old, and the dead nodes may have the only marks", withExceptions = AssertionError.class)
+  void votersThatRestartOnTheirOwnDisksGoOnWhileThreeLogNodesAreDead() {
+    var mix = DiskMix.of(3, Disk.LATEST, Disk.AWAY, Disk.AWAY, Disk.AWAY, Disk.LATEST, Disk.LATEST);
+    assertThat(mix.verdicts()).hasOnlyElementsOfType(Join.class);
+  }
+
+  @Test
   void sevenNodesRestartWithoutAnyOne() {
     for (DiskMix mix :
         List.of(
