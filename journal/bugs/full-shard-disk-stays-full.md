@@ -26,3 +26,4 @@ Stopping adds for one full node would break the promise that one failure refuses
 **Cost.** Adds stop 2 GB earlier, or a tenth of a smaller disk. No format changes: the question is an old command, and the refusal travels as that of a full heap does.
 
 **Tests.** `FullDiskTest` never enlarges its disk, as the older test did. `FullShardDisksTest` covers the refusal, its end, and which loads are forgone.
+All fail without the fix, except the first of the two cases of `oldChangesGoOnceTheyExpire`.

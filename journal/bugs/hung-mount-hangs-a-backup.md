@@ -12,7 +12,7 @@
 
 **The same mistake elsewhere.** The hung thread kept its links, so no erasure was reported as purged. Another thread now closes them once the job is abandoned. A restore's shard nodes were not watched, since opening a large saved group is one long step, and one lock held all their jobs. They are watched until they have fetched the group, and take turns by place.
 
-**What is left.** The hung thread keeps its place's turn until the mount answers.
+**What is left.** The hung thread keeps its place's turn until the mount answers. `JobsTest.aPlaceThatIsMountedAfreshServesThoughAJobStillHangsInIt` is expected to fail.
 
 **Cost.** A place that takes over 3 minutes for one chunk cannot be used.
 

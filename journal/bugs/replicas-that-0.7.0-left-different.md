@@ -21,4 +21,4 @@ Wrong sizes whose errors cancel exactly in both totals are not noticed.
 **Cost.** After each start, a replica with days reads its lists once for each peer and has each peer read its own, resting ten times as long. Each gateway makes at most twelve small calls a second.
 Nodes have two more calls, `shard.digest` and `shard.totals`, which 0.7.0 refuses without harm.
 
-**Tests.** `ComparisonTest` and `SizeAuditTest`.
+**Tests.** `ComparisonTest` and `SizeAuditTest`, which fail with the comparison and the audit turned off. `ComparisonTest.aSoundCopyDoesNotGiveWayToOneThatFellBackToOlderDays` is expected to fail.

@@ -16,4 +16,5 @@ One old disk would then be enough. An operator who knows that the disk is its ow
 **Cost.** Nothing was changed, so nothing is slower. Keeping the rule costs availability: in the first two cases every request is refused until an absent node returns, is replaced by one with an empty disk, or an operator accepts the loss.
 Five voters make the first case need three faults at once.
 
-**Tests.** `RecoveryRulesTest.aSilentVoterIsAwaitedAndThenFencedOut` and `theCheckOfOldDisksFailsWithoutAnyOnePartOfTheMarks`.
+**Tests.** `RecoveryRulesTest.aSilentVoterIsAwaitedAndThenLeftInAnOlderTerm` and `theCheckOfOldDisksFailsWithoutAnyOnePartOfTheMarks`.
+`aVoterThatRestartsOnItsOwnDiskGoesOnWhileOneOfThreeIsDown` and `votersThatRestartOnTheirOwnDisksGoOnWhileThreeLogNodesAreDead` are expected to fail.

@@ -107,7 +107,9 @@ final class GroupMoves {
           .filter(target -> needed || !isOnProbation(target))
           .ifPresent(target -> move(group, new Placement(holders, target.name(), outgoing)));
     } else if (hasSource) {
-      FullDisks.stoppingAdds(group, observation).stream().findFirst().ifPresent(full -> relieve(full, group));
+      FullDisks.stoppingAdds(group, observation).stream()
+          .findFirst()
+          .ifPresent(full -> relieve(full, group));
     }
   }
 
@@ -115,8 +117,14 @@ final class GroupMoves {
   /// tables too, or it would be as full, and hand the group back.
   private void relieve(String full, int group) {
     List<String> holders = layout.placement(group).holders();
-    long needed = observation.roomFor(group) + observation.shard(full).orElseThrow().households().tableBytes(group);
-    bestTarget(group, full, node -> roomOn(node) >= needed && capacity.hasRoom(node, group, inHeapOf(node), holders))
+    long needed =
+        observation.roomFor(group)
+            + observation.shard(full).orElseThrow().households().tableBytes(group);
+    bestTarget(
+            group,
+            full,
+            node ->
+                roomOn(node) >= needed && capacity.hasRoom(node, group, inHeapOf(node), holders))
         .ifPresent(target -> move(group, new Placement(holders, target.name(), full)));
   }
 
@@ -183,7 +191,10 @@ final class GroupMoves {
   }
 
   private boolean mustLeave(String node, int group) {
-    return cannotKeep(node, group) || layout.isDraining(node) || lag.lagging().contains(node) || FullDisks.stoppingAdds(group, observation).contains(node);
+    return cannotKeep(node, group)
+        || layout.isDraining(node)
+        || lag.lagging().contains(node)
+        || FullDisks.stoppingAdds(group, observation).contains(node);
   }
 
   private boolean isOnProbation(Member node) {

@@ -1,6 +1,5 @@
 package reach.shard;
 
-import reach.cluster.Member;
 import static reach.base.Checks.invariant;
 
 import java.util.List;
@@ -13,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.Member;
 import reach.runtime.Host;
 
 /// A node's replicas by group. Only the [ReplicaManager] adds and removes them.

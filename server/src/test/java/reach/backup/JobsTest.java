@@ -1,6 +1,5 @@
 package reach.backup;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -21,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.archive.Backup;
 import reach.archive.Chunk;
 import reach.archive.Location;
@@ -208,7 +208,9 @@ class JobsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a hung job keeps its place's turn until the old mount answers", withExceptions = Refusal.class)
+  @ExpectedToFail(
+      value = "a hung job keeps its place's turn until the old mount answers",
+      withExceptions = Refusal.class)
   void aPlaceThatIsMountedAfreshServesThoughAJobStillHangsInIt() {
     var turns = new PlaceTurns();
     assertThat(turns.tryTake("/place", new Job(scheduler))).isTrue();

@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import org.roaringbitmap.RoaringBitmap;
 import reach.change.Change;
 import reach.change.Days;
@@ -47,6 +49,21 @@ class ComparisonTest {
         apply(harmed, new Change.Expire(today, 30, REVERTED));
       }
       assertThat(givesWay(harmed, sound)).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a copy that lost a renewal looks like one that kept a reverted pair's day",
+      withExceptions = AssertionFailedError.class)
+  void aSoundCopyDoesNotGiveWayToOneThatFellBackToOlderDays() throws IOException {
+    try (Store sound = filled("sound");
+        Store harmed = filled("harmed")) {
+      var renewal = new PairBatch();
+      renewal.add(Household.of("h0"), SEGMENTS[0]);
+      sound.apply(List.of(renewal.slices(new Sharding(1, 1), Change.Pairs.LIVE, DAY + 20)[0]));
+      apply(harmed);
+      assertThat(givesWay(sound, harmed)).isFalse();
     }
   }
 

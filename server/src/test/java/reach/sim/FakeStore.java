@@ -1,6 +1,5 @@
 package reach.sim;
 
-import reach.store.DayDigest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -21,6 +20,7 @@ import reach.question.Step;
 import reach.question.Tally;
 import reach.runtime.Disk;
 import reach.sketch.Households;
+import reach.store.DayDigest;
 import reach.store.Scrub;
 import reach.store.SnapshotReader;
 import reach.store.Store;
@@ -271,8 +271,8 @@ class FakeStore implements Store {
   @Override
   public DayDigest digest(long snapshot, int first, int last) {
     if (!givesDigests.getAsBoolean()) {
- throw new Refusal(Reason.UNAVAILABLE, "it gives no digest");
-}
+      throw new Refusal(Reason.UNAVAILABLE, "it gives no digest");
+    }
     return new DayDigest(overduePairs, 0, 0, 0);
   }
 

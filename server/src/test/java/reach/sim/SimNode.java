@@ -145,10 +145,10 @@ final class SimNode {
                   FakeStore store = cluster.bug.store(disk, folder, identity);
                   store.mergesFail = () -> unmergeable.contains(folder);
                   store.loads = loads;
-store.givesDigests = () -> givesDigests;
-store.pinning = () -> offers++;
-store.overduePairs = overduePairs;
-overduePairs = 0;
+                  store.givesDigests = () -> givesDigests;
+                  store.pinning = () -> offers++;
+                  store.overduePairs = overduePairs;
+                  overduePairs = 0;
                   store.householdsPerSlice = () -> householdsPerSnapshot;
                   store.applying =
                       bytes -> {

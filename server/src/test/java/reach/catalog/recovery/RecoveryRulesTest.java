@@ -1,6 +1,5 @@
 package reach.catalog.recovery;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.catalog.recovery.VoterReport.DiskState.BLANK;
 import static reach.catalog.recovery.VoterReport.DiskState.CURRENT;
@@ -18,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.CommitMarks.Summary;
 import reach.catalog.recovery.DiskMix.Disk;
@@ -310,13 +310,17 @@ final class RecoveryRulesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the restarted voter may be on an old image, so the silent one is awaited", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "the restarted voter may be on an old image, so the silent one is awaited",
+      withExceptions = AssertionError.class)
   void aVoterThatRestartsOnItsOwnDiskGoesOnWhileOneOfThreeIsDown() {
     assertThat(decide(3, BACK, RUNNING)).isNotInstanceOf(Wait.class);
   }
 
   @Test
-  @ExpectedToFail(value = "the voters' disks may all be old, and the dead nodes may have the only marks", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "the voters' disks may all be old, and the dead nodes may have the only marks",
+      withExceptions = AssertionError.class)
   void votersThatRestartOnTheirOwnDisksGoOnWhileThreeLogNodesAreDead() {
     var mix = DiskMix.of(3, Disk.LATEST, Disk.AWAY, Disk.AWAY, Disk.AWAY, Disk.LATEST, Disk.LATEST);
     assertThat(mix.verdicts()).hasOnlyElementsOfType(Join.class);

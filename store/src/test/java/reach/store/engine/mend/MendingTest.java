@@ -1,8 +1,7 @@
 package reach.store.engine.mend;
 
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.store.StoreContract.checkReader;
 import static reach.store.StoreContract.checkSteps;
@@ -26,6 +25,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.sketch.Household;
 import reach.store.PairModel;
@@ -276,7 +276,9 @@ class MendingTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a copy with no index cannot tell which of its runs count, nor at which snapshot", withExceptions = Refusal.class)
+  @ExpectedToFail(
+      value = "a copy with no index cannot tell which of its runs count, nor at which snapshot",
+      withExceptions = Refusal.class)
   void anOldPairComesFromACopyWithNoIndex() throws IOException {
     expireThrough(model.snapshots());
     Files.delete(other.resolve(IndexFormat.FILE));

@@ -1,8 +1,7 @@
 package reach.store.engine.mend;
 
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.store.engine.mend.ClosedCopy.flip;
 
@@ -15,6 +14,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.change.Change;
 import reach.change.SliceFormat;
@@ -242,7 +242,9 @@ class PartLogsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a part has its changes first, so parts do not show the snapshot's order", withExceptions = Refusal.class)
+  @ExpectedToFail(
+      value = "a part has its changes first, so parts do not show the snapshot's order",
+      withExceptions = Refusal.class)
   void aWholeSnapshotThatStagesBetweenItsChangesComesFromParts() throws IOException {
     byte[] mixed =
         SliceFormat.join(
