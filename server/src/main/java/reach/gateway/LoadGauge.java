@@ -1,5 +1,6 @@
 package reach.gateway;
 
+import reach.manifest.Command;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -27,7 +28,7 @@ final class LoadGauge {
   private static final int ENTRY_BYTES = 1_000;
 
   /// All that the count of a load depends on.
-  private record Version(String load, long segments, Expiry.Terms terms) {}
+  private record Version(String load, long segments, Expiry.Terms terms, long lastErasure) {}
 
   private final Backend backend;
   private final Sharding sharding;
@@ -73,8 +74,9 @@ final class LoadGauge {
     if (!size.fits() || FormatLevel.current() < FormatLevel.SECOND) {
       return size;
     }
+    long lastErasure = backend.manifest().submit(new Command.ReadLastErasure(), deadline).number();
     long snapshot = backend.manifest().head(deadline).snapshot();
-    var version = new Version(ids.idOf(load), size.segments(), rules.terms());
+    var version = new Version(ids.idOf(load), size.segments(), rules.terms(), lastErasure);
     Tally after = counts.getIfPresent(version);
     if (after == null) {
       after = backend.past().staged(snapshot, rules.lastingPairs(load), deadline);

@@ -77,6 +77,9 @@ public sealed interface Command {
   /// The outcome's number is the snapshot through which erasures are purged.
   record ReadPurged() implements Query {}
 
+  /// The outcome's number is the snapshot of the newest erasure, or 0. From format level 8 on.
+  record ReadLastErasure() implements Query {}
+
   /// The outcome has the [Expiry], unless it has this fingerprint.
   record ReadExpiry(long known) implements Query {}
 

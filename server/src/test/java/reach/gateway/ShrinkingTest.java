@@ -1,5 +1,7 @@
 package reach.gateway;
 
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import org.opentest4j.MultipleFailuresError;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
@@ -85,6 +87,17 @@ class ShrinkingTest extends WithStores {
   }
 
   @Test
+  void rowsThatAreErasedAfterTheyWereCountedNoLongerCount() {
+    stage("web/cars", 6_000, 0);
+    change("/v1/batches?load=" + load, rows("web/cars", 1_000).replace("cars,h", "cars,gone"));
+    assertThat(size().get("distinct_pairs").asInt()).isEqualTo(7_000);
+
+    change("/v1/erasures", IntStream.range(0, 1_000).mapToObj("'gone%d'"::formatted).collect(joining(",", "{'households': [", "]}")));
+
+    assertThat(problem(commitAfter(() -> {}), 409)).startsWith("6,000 distinct rows");
+  }
+
+  @Test
   void droppedRowsHideNoRepeats() {
     stage("web/cars", SIZE, 40);
     IntStream.range(0, 5).forEach(daysAgo -> stage("web/cars", 2_000, daysAgo));
@@ -129,18 +142,19 @@ class ShrinkingTest extends WithStores {
   @Test
   @ExpectedToFail(
       value = "a commit yields to its own turn once",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void soAreThoseOfASecondBatchThatSharesItsTurn() {
     stage("web/bikes", 7_000, 0);
     Runnable first = waiting("web/boats", 1);
     Runnable second = waiting("web/bikes", 2 * SIZE);
-    problem(
+    int status =
         commitAfter(
             () -> {
               first.run();
               beforeNextAppend(second);
-            }),
-        409);
+            }).statusCode();
+    assertThat(status).isIn(200, 409);
+    assertSoftly(promise -> promise.assertThat(status).isEqualTo(409));
   }
 
   /// Returns what commits a batch that the catalog has long known of, and that so bars no fence.

@@ -24,6 +24,11 @@ final class ErasureTable {
     return purgedThrough > 0 || !pending.isEmpty();
   }
 
+  /// The snapshot of the newest erasure, or 0.
+  long newest() {
+    return pending.isEmpty() ? purgedThrough : pending.lastEntry().getValue();
+  }
+
   /// Every erasure at or before this snapshot is purged.
   long purgedThrough() {
     return purgedThrough;

@@ -383,6 +383,9 @@ public final class ManifestMachine implements StateMachine {
           requests.cases().guess(bits, log.snapshot());
         }
       }
+      case Command.ReadLastErasure() -> {
+        return Result.of(requests.erasures().newest());
+      }
       case Command.ReadPurged() -> {
         return Result.of(requests.erasures().purgedThrough());
       }

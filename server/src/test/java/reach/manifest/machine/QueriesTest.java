@@ -21,6 +21,7 @@ class QueriesTest {
         List.of(
             new Command.Judge(new ChangeRequest(new IdempotencyKey(1, 2, 3), null)),
             new Command.ReadPurged(),
+            new Command.ReadLastErasure(),
             new Command.FindBackup(1),
             new Command.FindBackupFolder(List.of("folder")))) {
       byte[] sent = Versioned.write(new Envelope(0, question));

@@ -1,5 +1,8 @@
 package reach.store.engine.apply;
 
+import org.roaringbitmap.RoaringBitmap;
+import reach.store.engine.read.ErasedHouseholds;
+import reach.store.table.HouseholdTable;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
 import java.util.List;
@@ -20,7 +23,7 @@ public final class StagedCount {
   private StagedCount() {}
 
   /// @param checkpoint runs between short stretches of work, and may throw to end it
-  public static Tally of(Question.Staged asked, Views views, Runnable checkpoint)
+  public static Tally of(Question.Staged asked, Views views, HouseholdTable households, Runnable checkpoint)
       throws IOException {
     var firstDays = new Int2IntOpenHashMap(asked.expiring(), asked.firstDays());
     while (true) {
@@ -38,7 +41,9 @@ public final class StagedCount {
           continue;
         }
         var load = new StagedLoad(asked.load(), runs, view.memory(), List.of());
-        return bySegment(load.lasting(firstDays::get), checkpoint);
+        long newest = view.memory().totals().snapshot();
+        RoaringBitmap erased = RoaringBitmap.bitmapOfUnordered(ErasedHouseholds.at(newest, view, households).toArray());
+        return bySegment(load.lasting(firstDays::get).filtered(record -> !erased.contains(Records.minor(record))), checkpoint);
       }
     }
   }
