@@ -1,5 +1,7 @@
 package reach.gateway;
 
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import org.opentest4j.MultipleFailuresError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
@@ -328,15 +330,17 @@ class LateCopiesTest extends WithGateway {
   @Test
   @ExpectedToFail(
       value = "it has the same bytes as a new request",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void aHeldAddWithNoFenceUndoesNoLaterRemoval() {
     Case staged = stage(Kind.ADD);
     staged.later.run();
     int before = server.saved().size();
     assertThat(server.saved().getLast()).isEqualTo(Pair.of("-a/1", "h"));
 
-    server.send(staged.change);
-    assertThat(server.saved().stream().skip(before)).doesNotContain(Pair.of("a/1", "h"));
+    json(server.send(staged.change), 200);
+    List<Pair> late = server.saved().stream().skip(before).toList();
+    // Only a soft assertion throws the expected error, so any failure above fails the test.
+    assertSoftly(promise -> promise.assertThat(late).doesNotContain(Pair.of("a/1", "h")));
   }
 
   @Test
