@@ -94,14 +94,20 @@ class Group:
         settings = {"auto.offset.reset": "error", "enable.auto.commit": False, "enable.partition.eof": True}
         return kafka.Consumer({"bootstrap.servers": self.options.brokers, "group.id": name, **settings, **(more or {})})
 
-    def reader(self, offsets):
-        """A consumer that is no member. An open transaction hides nothing from it."""
-        reader = self.connect(self.name, {"isolation.level": "read_uncommitted"})
+    def reader(self, offsets, isolation="read_uncommitted"):
+        """A consumer that is no member. By default, an open transaction hides nothing from it."""
+        reader = self.connect(self.name, {"isolation.level": isolation})
         reader.assign([kafka.TopicPartition(self.topic, number, offset) for number, offset in offsets.items()])
         return reader
 
     def read_topic_id(self):
         return str(self.admin.describe_topics(kafka.TopicCollection([self.topic]))[self.topic].result().topic_id)
+
+    def names_of_kafka(self):
+        """A Kafka that has moved keeps the topic's ID, and one that is rebuilt its addresses. Another has neither."""
+        brokers = self.consumer.list_topics(self.topic, timeout=60).brokers.values()
+        given = self.options.brokers.replace(",", " ").split()
+        return {self.topic_id, *given, *(f"{each.host}:{each.port}" for each in brokers)}
 
     def offsets_at(self, end):
         answers = self.admin.list_offsets({each: end for each in self.partitions()})
@@ -157,11 +163,13 @@ class Group:
         self.require_no_compaction()
         self.topic_id = self.read_topic_id()
         lows = self.offsets_at(OffsetSpec.earliest())
-        had_begun = self.sign_of_start.exists()
+        names = self.names_of_kafka()
+        known = set(self.sign_of_start.read_text().split() if self.sign_of_start.exists() else ())
         if not self.committed(self.name):
-            self.begin(lows, had_begun)
+            self.begin(lows, had_begun=bool(names & known))
         try:
-            self.sign_of_start.touch()
+            with self.sign_of_start.open("a") as sign:
+                sign.writelines(f"{name}\n" for name in sorted(names - known))
         except OSError as error:
             log(f"if Kafka drops the group's offsets, it will start again from the first message: {error}")
         places = self.committed(self.name)
@@ -271,12 +279,12 @@ class Backlog:
         ends = self.group.offsets_at(OffsetSpec.latest())
         messages = read_to(self.reader, {number: ends[number] for number, at in self.positions.items() if at < ends[number]})
         with self.table:
-            added = self.table.executemany("REPLACE INTO waiting VALUES (?, ?, ?)", self.rows_of(messages))
+            added = self.table.executemany("REPLACE INTO waiting VALUES (?, ?, ?)", self.rows_of(messages, self.positions))
         self.rows_until_pruning -= added.rowcount
 
-    def rows_of(self, messages):
+    def rows_of(self, messages, positions):
         for message in messages:
-            self.positions[message.partition()] = offset_after(message)
+            positions[message.partition()] = offset_after(message)
             with contextlib.suppress(*BAD_MESSAGE):
                 yield self.key_of(change_of(json.loads(message.value()))), message.partition(), message.offset()
 
@@ -291,10 +299,22 @@ class Backlog:
         committed = self.committed()
         if self.rows_until_pruning < 0:
             self.prune(committed)
+        rivals, ends = {}, {}
         for change, message in changes:
             opposite = self.key_of(change._replace(op="remove" if change.op == "add" else "add"))
             for partition, offset in self.table.execute("SELECT part, place FROM waiting WHERE change = ?", [opposite]):
                 if partition != message.partition() and offset >= committed[partition]:
+                    rivals[opposite, partition] = change, message
+                    ends[partition] = max(offset + 1, ends.get(partition, 0))
+        if rivals:
+            self.require_aborted(rivals, {number: committed[number] for number in ends}, ends)
+
+    def require_aborted(self, rivals, starts, ends):
+        """Reads those offsets again as the group will, and so waits for any transaction that is open there."""
+        with contextlib.closing(self.group.reader(starts, "read_committed")) as reader:
+            for key, partition, _ in self.rows_of(read_to(reader, ends), positions={}):
+                if (key, partition) in rivals:
+                    change, message = rivals[key, partition]
                     stop(
                         f"the pair {change[:2]} is at {place_of(message)} and in partition {partition}, so its changes"
                         " have no order. Partitions were added, or its producers differ in their keys or partitioners."

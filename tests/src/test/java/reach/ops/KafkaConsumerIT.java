@@ -1,5 +1,7 @@
 package reach.ops;
 
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import org.opentest4j.MultipleFailuresError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -43,6 +45,9 @@ class KafkaConsumerIT extends WithCluster {
 
   /// Whether each consumer has the last one's folder, as on one machine.
   private boolean keepsFolder;
+
+  /// The broker's folder, from `temp`. Each spelling is another address.
+  private String address = "";
 
   @BeforeEach
   void startCluster() throws Exception {
@@ -324,6 +329,43 @@ class KafkaConsumerIT extends WithCluster {
   }
 
   @Test
+  void anAbortedChangeIsNoRivalAndHidesNone() throws Exception {
+    publish(0, message("t", "a", "add"));
+    publish(1, "!" + message("t", "a", "remove"), "");
+    copyThrough("1 2");
+    assertThat(count("t")).isEqualTo(1);
+
+    Files.writeString(temp.resolve("elsewhere"), "1");
+    publish(0, message("t", "b", "add"));
+    publish(1, message("t", "b", "remove"), "!" + message("t", "b", "remove"), "");
+    assertThat(refusal()).contains("no order");
+  }
+
+  @Test
+  void aSecondKafkaBeginsAnewButNotOneThatWasRebuiltOrHasMoved() throws Exception {
+    keepsFolder = true;
+    publish(0, message("t", "a", "add"));
+    copyThrough("1");
+    Files.delete(offsets());
+
+    // Each shares only one thing with the first: the given address, the topic, or the broker.
+    Path host = Files.writeString(temp.resolve("host"), "west");
+    Path id = Files.writeString(temp.resolve("id"), "second");
+    assertThat(refusal()).contains("dropped the group's offsets");
+    Files.delete(id);
+    address = ".";
+    assertThat(refusal()).contains("dropped the group's offsets");
+    Files.writeString(id, "second");
+    Files.delete(host);
+    assertThat(refusal()).contains("dropped the group's offsets");
+
+    Files.writeString(host, "west");
+    rewrite(message("t", "b", "add"));
+    copyThrough("1");
+    assertThat(count("t")).isEqualTo(2);
+  }
+
+  @Test
   void aBackfillTakesABatchADayAndEmptyHouseholdsAndExpiredAddsAreLogged() throws Exception {
     run("expire", "--prefix", "web/", "--days", 5).succeeded();
     IntFunction<String> daysAgo =
@@ -349,7 +391,7 @@ class KafkaConsumerIT extends WithCluster {
   @Test
   @ExpectedToFail(
       value = "Kafka keeps no sign of a dropped group",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void aConsumerThatHasLostItsFolderAndItsOffsetsUndoesNoDeletion() throws Exception {
     publish(0, message("s", "a", "add"));
     copyThrough("1");
@@ -363,7 +405,8 @@ class KafkaConsumerIT extends WithCluster {
         .ignoreExceptionsInstanceOf(IOException.class)
         .until(() -> !again.isAlive() || committed().equals("2"));
     ingest("s");
-    assertThat(count("s")).isLessThan(4);
+    var households = count("s");
+ assertSoftly(promise -> promise.assertThat(households).isLessThan(4));
   }
 
   private void rewrite(String... messages) throws IOException {
@@ -443,7 +486,7 @@ class KafkaConsumerIT extends WithCluster {
     Path program = Outcome.LAUNCHER.resolveSibling("docs/examples/kafka_consumer.py");
     var python =
         new ProcessBuilder(
-            "python3", "-B", program.toString(), folder.toString(), temp.toString(), "changes");
+            "python3", "-B", program.toString(), folder.toString(), temp.resolve(address).toString(), "changes");
     python.command().addAll(List.of(options));
     python
         .environment()

@@ -1,6 +1,8 @@
 """Stands in for Kafka's library. The broker is a folder with one topic:
 
-partition-N    a line for each offset: a key, a value and any time in ms, with tabs between; empty if it is gone
+partition-N    a line for each offset: a key, a value and any time in ms, with tabs between; empty if it is gone,
+               and after a ! if it was aborted
+host           the name that the broker advertises
 oldest         the first offset that has not expired, in every partition
 id             the topic's ID
 policy         the topic's cleanup.policy
@@ -51,17 +53,21 @@ class Consumer:
         self.offsets = self.folder / "offsets" / settings["group.id"]
         self.member = self.folder / "members" / settings["group.id"]
         self.tells_ends = settings.get("enable.partition.eof")
+        self.sees_aborted = settings.get("isolation.level") == "read_uncommitted"
         self.positions = {}
         self.joined = False
 
     def lines(self, partition):
-        return (self.folder / f"partition-{partition}").read_bytes().split(b"\n")[:-1]
+        lines = (self.folder / f"partition-{partition}").read_bytes().split(b"\n")[:-1]
+        return [b"" if line.startswith(b"!") and not self.sees_aborted else line.removeprefix(b"!") for line in lines]
 
     def numbers(self):
         return range(len(list(self.folder.glob("partition-*"))))
 
     def list_topics(self, topic, timeout):
-        return types.SimpleNamespace(topics={topic: types.SimpleNamespace(partitions=self.numbers(), error=None)})
+        topics = {topic: types.SimpleNamespace(partitions=self.numbers(), error=None)}
+        broker = types.SimpleNamespace(host=read(self.folder / "host", "east"), port=9092)
+        return types.SimpleNamespace(topics=topics, brokers={1: broker})
 
     def assign(self, partitions):
         self.positions = {each.partition: each.offset for each in partitions}
