@@ -12,7 +12,7 @@ The command now lets the cluster judge a replacement that is one commit. A split
 **Failed try.** At first every attempt had that condition. The commits of one turn then made each other start over: 96 at once took 5 to 20 s on a crowded machine, where 0.7.0 took 1 to 4, and an add waited 10 s.
 So a commit now yields to its own turn once, and the same took 1.7 to 4.4 s against 0.4 to 2.6.
 
-**Still open.** A second change of the same turn can come between the guard and the commit. To bar only those that touch the load's segments, the catalog would have to know every batch's. `ShrinkingTest.soAreThoseOfASecondBatchThatSharesItsTurn` is expected to fail.
+**Still open.** A second change of the same turn can come between the guard and the commit. To bar only those that touch the load's segments, the catalog would have to know every batch's. `ShrinkingTest.soAreThoseOfASecondBatchThatSharesItsTurn` is expected to fail, and for split work so is `ReplacerTest.segmentsThatGrowDuringASplitLoadAreStillGuarded`.
 
 **Cost.** Beside a feed, adds wait while the shards catch up and give the sizes. The count of the load is kept from the first attempt.
 

@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -28,12 +30,24 @@ final class MissingParts {
   private MissingParts() {}
 
   static void check(List<Path> files, long distinctPairs, long pairsBefore) {
+    // Some writers count from 1.
+    check(files, MissingParts::exportOf, _ -> 1, distinctPairs, pairsBefore);
+    // One partition may have a number that another has lost. Its own may start anywhere.
+    check(files, MissingParts::partitionOf, NavigableSet::first, distinctPairs, pairsBefore);
+  }
+
+  private static void check(
+      List<Path> files,
+      Function<Path, String> folderOf,
+      ToIntFunction<NavigableSet<Integer>> firstOf,
+      long distinctPairs,
+      long pairsBefore) {
     Map<String, NavigableSet<Integer>> byFolder = new TreeMap<>();
     for (Path file : files) {
       Matcher name = PART.matcher(FileNames.name(file));
       if (name.matches()) {
         byFolder
-            .computeIfAbsent(exportOf(file), _ -> new TreeSet<>())
+            .computeIfAbsent(folderOf.apply(file), _ -> new TreeSet<>())
             .add(Integer.valueOf(name.group(1)));
       }
     }
@@ -41,7 +55,7 @@ final class MissingParts {
         byFolder.entrySet().stream()
             .flatMap(
                 export ->
-                    gaps(export.getValue())
+                    gaps(firstOf.applyAsInt(export.getValue()), export.getValue())
                         .mapToObj(number -> "part %d of %s".formatted(number, export.getKey())))
             .toList();
     int present = byFolder.values().stream().mapToInt(NavigableSet::size).sum();
@@ -56,7 +70,7 @@ final class MissingParts {
     }
   }
 
-  /// The partitions of an export share one series of numbers.
+  /// The partitions of an export may share one series of numbers.
   private static String exportOf(Path file) {
     Path folder = file.toAbsolutePath().getParent();
     while (folder != null && FileNames.name(folder).contains("=")) {
@@ -65,8 +79,11 @@ final class MissingParts {
     return String.valueOf(folder);
   }
 
-  /// Some writers count from 1.
-  private static IntStream gaps(NavigableSet<Integer> numbers) {
-    return IntStream.range(1, numbers.last()).filter(number -> !numbers.contains(number));
+  private static String partitionOf(Path file) {
+    return String.valueOf(file.toAbsolutePath().getParent());
+  }
+
+  private static IntStream gaps(int first, NavigableSet<Integer> numbers) {
+    return IntStream.range(first, numbers.last()).filter(number -> !numbers.contains(number));
   }
 }

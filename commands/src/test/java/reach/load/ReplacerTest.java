@@ -3,6 +3,8 @@ package reach.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.api.SegmentList;
@@ -229,6 +232,34 @@ class ReplacerTest implements Replacer.Cluster {
     pairsAtCommit = 50_000;
     assertThatThrownBy(() -> replace(pairs(1, 10)))
         .hasMessageEndingWith("pass --allow-shrink. Nothing was changed.");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "split work is judged once, before its first commit",
+      withExceptions = MultipleFailuresError.class)
+  void segmentsThatGrowDuringASplitLoadAreStillGuarded() {
+    pairsAtCommit = 50_000;
+    Refusal refusal = catchThrowableOfType(Refusal.class, () -> replace(pairs(2, LIMIT)));
+    assertSoftly(promise -> promise.assertThat(refusal).hasMessageContaining("--allow-shrink"));
+  }
+
+  @Test
+  void aGapInOnePartitionIsNotFilledByAnothersPart(@TempDir Path folder) throws IOException {
+    List<String> all = pairs(1, 8);
+    for (int part : List.of(0, 1, 2, 3, 4, 5, 7)) {
+      Files.writeString(
+          Files.createDirectories(folder.resolve("bucket=" + part / 4))
+              .resolve("part-0000%d.csv".formatted(part % 4)),
+          "segment,household\n" + all.get(part).replace('>', ',') + "\n");
+    }
+    var loader = new Loader(List.of(folder), InputStream.nullInputStream(), Loaded.options());
+    assertThat(new Replacer(loader, this, 3, Progress.NONE).run(false).commits()).isOne();
+
+    commits = 0;
+    live.putAll(bySegment(all));
+    assertThatThrownBy(() -> new Replacer(loader, this, 3, Progress.NONE).run(false))
+        .hasMessageContainingAll("no part 2", "bucket=1", "Nothing was changed");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package reach.gateway;
 
-import reach.manifest.Command;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -14,6 +13,7 @@ import reach.api.LoadSize.Shrunk;
 import reach.base.Deadline;
 import reach.base.Shrinkage;
 import reach.expiry.LoadRules;
+import reach.manifest.Command;
 import reach.manifest.Expiry;
 import reach.manifest.LoadContents;
 import reach.plan.Names;

@@ -1,9 +1,8 @@
 package reach.gateway;
 
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
-import org.opentest4j.MultipleFailuresError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
@@ -27,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import reach.api.ChangeLimits;
 import reach.api.Fence;
 import reach.base.Deadline;

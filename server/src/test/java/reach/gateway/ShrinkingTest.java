@@ -1,9 +1,8 @@
 package reach.gateway;
 
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
-import org.opentest4j.MultipleFailuresError;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
@@ -16,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import reach.base.Deadline;
 import reach.log.BlockParts;
 import reach.manifest.ChangeRequest;
@@ -92,7 +92,11 @@ class ShrinkingTest extends WithStores {
     change("/v1/batches?load=" + load, rows("web/cars", 1_000).replace("cars,h", "cars,gone"));
     assertThat(size().get("distinct_pairs").asInt()).isEqualTo(7_000);
 
-    change("/v1/erasures", IntStream.range(0, 1_000).mapToObj("'gone%d'"::formatted).collect(joining(",", "{'households': [", "]}")));
+    change(
+        "/v1/erasures",
+        IntStream.range(0, 1_000)
+            .mapToObj("'gone%d'"::formatted)
+            .collect(joining(",", "{'households': [", "]}")));
 
     assertThat(problem(commitAfter(() -> {}), 409)).startsWith("6,000 distinct rows");
   }
@@ -149,10 +153,11 @@ class ShrinkingTest extends WithStores {
     Runnable second = waiting("web/bikes", 2 * SIZE);
     int status =
         commitAfter(
-            () -> {
-              first.run();
-              beforeNextAppend(second);
-            }).statusCode();
+                () -> {
+                  first.run();
+                  beforeNextAppend(second);
+                })
+            .statusCode();
     assertThat(status).isIn(200, 409);
     assertSoftly(promise -> promise.assertThat(status).isEqualTo(409));
   }

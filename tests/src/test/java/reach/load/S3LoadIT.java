@@ -118,6 +118,20 @@ class S3LoadIT {
   }
 
   @Test
+  void aJobsLeftoversAreJudgedByTheTimesThatS3Lists() throws IOException {
+    put("job/day=1/part-0.csv", "segment,household\ns,h1\n");
+    put("job/_temporary/0/task_1/day=1/part-1.csv", "segment,household\ns,h2\n");
+    put("job/_SUCCESS", "");
+    assertThat(load("job/day=1").saved()).containsExactly("s>h1");
+
+    var listing =
+        server.client().listObjectsV2(list -> list.bucket(S3Server.BUCKET).prefix("job/_SUCCESS"));
+    Path success = files.open(ROOT + "job/").resolve("_SUCCESS");
+    assertThat(Files.getLastModifiedTime(success).toInstant())
+        .isEqualTo(listing.contents().getFirst().lastModified());
+  }
+
+  @Test
   void aFolderThatDescribesItselfIsObeyedOrRefused() {
     put("table/_delta_log/00000000000000000000.json", "{}");
     put("table/day=1/part-0.csv", "segment,household\ns,h\n");

@@ -1,13 +1,12 @@
 package reach.ops;
 
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
-import org.opentest4j.MultipleFailuresError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import reach.api.TokenRequest;
 import reach.base.Json;
 import reach.client.ReachClient;
@@ -406,7 +406,7 @@ class KafkaConsumerIT extends WithCluster {
         .until(() -> !again.isAlive() || committed().equals("2"));
     ingest("s");
     var households = count("s");
- assertSoftly(promise -> promise.assertThat(households).isLessThan(4));
+    assertSoftly(promise -> promise.assertThat(households).isLessThan(4));
   }
 
   private void rewrite(String... messages) throws IOException {
@@ -486,7 +486,12 @@ class KafkaConsumerIT extends WithCluster {
     Path program = Outcome.LAUNCHER.resolveSibling("docs/examples/kafka_consumer.py");
     var python =
         new ProcessBuilder(
-            "python3", "-B", program.toString(), folder.toString(), temp.resolve(address).toString(), "changes");
+            "python3",
+            "-B",
+            program.toString(),
+            folder.toString(),
+            temp.resolve(address).toString(),
+            "changes");
     python.command().addAll(List.of(options));
     python
         .environment()

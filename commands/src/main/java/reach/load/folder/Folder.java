@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -51,6 +54,9 @@ final class Folder {
 
   /// As Beam and Hugging Face name their parts: `pairs-00001-of-00004.csv`.
   private static final Pattern COUNTED_PART = Pattern.compile("(.*?)(\\d+)-of-(\\d{1,9})(\\D.*)?");
+
+  /// A job's spare tasks may write for this long after it has ended, and a copy has no order.
+  private static final Duration STRAGGLING = Duration.ofMinutes(1);
 
   private Folder() {}
 
@@ -132,13 +138,15 @@ final class Folder {
     List<Path> suspects = new ArrayList<>(entries);
     // The folder may be one partition of a table.
     Path at = folder.toRealPath();
+    String partition = "";
     for (; name(at).contains("="); at = Objects.requireNonNull(at.getParent())) {
+      partition = "/" + name(at) + partition;
       for (String log : List.of("_delta_log", ".hoodie", "_spark_metadata")) {
         if (isFolder(at.resolveSibling(log))) {
           suspects.add(at.resolveSibling(log));
         }
       }
-      if (hasUnfinishedParts(at)) {
+      if (hasUnfinishedParts(at.resolveSibling("_temporary"), partition)) {
         suspects.add(at.resolveSibling("_temporary"));
       }
     }
@@ -156,7 +164,7 @@ final class Folder {
                 + " shows a table whose files also hold deleted or replaced rows; export its"
                 + " current rows, or name the files to load");
       }
-      if (name(entry).equals("_temporary") && !isBesideSuccess(entry)) {
+      if (name(entry).equals("_temporary") && !isLeftByFinishedJob(entry)) {
         throw Inputs.refusal(
             entry
                 + " shows an export that has not finished; wait for it, or name the files to load");
@@ -164,20 +172,34 @@ final class Folder {
     }
   }
 
-  private static boolean hasUnfinishedParts(Path partition) throws IOException {
-    Path staging = partition.resolveSibling("_temporary");
+  /// @param partition its path from the folder that has `staging`, such as `/year=2027/month=01`
+  private static boolean hasUnfinishedParts(Path staging, String partition) throws IOException {
     if (!isFolder(staging)) {
       return false;
     }
     try (Stream<Path> tree = Files.walk(staging)) {
-      return tree.anyMatch(entry -> name(entry).equals(name(partition)));
+      return tree.anyMatch(entry -> entry.toString().endsWith(partition));
     }
   }
 
-  private static boolean isBesideSuccess(Path entry) throws IOException {
+  /// A job that appends leaves the last one's `_SUCCESS` in place while it writes.
+  private static boolean isLeftByFinishedJob(Path staging) throws IOException {
+    Optional<Path> success;
     try (Stream<Path> beside =
-        Files.list(Objects.requireNonNull(entry.toAbsolutePath().getParent()))) {
-      return beside.anyMatch(other -> name(other).equals("_SUCCESS"));
+        Files.list(Objects.requireNonNull(staging.toAbsolutePath().getParent()))) {
+      success = beside.filter(other -> name(other).equals("_SUCCESS")).findAny();
+    }
+    if (success.isEmpty()) {
+      return false;
+    }
+    Instant end = Files.getLastModifiedTime(success.get()).toInstant().plus(STRAGGLING);
+    try (Stream<Path> later =
+        Files.find(
+            staging,
+            Integer.MAX_VALUE,
+            (_, file) ->
+                file.isRegularFile() && file.lastModifiedTime().toInstant().isAfter(end))) {
+      return later.findAny().isEmpty();
     }
   }
 

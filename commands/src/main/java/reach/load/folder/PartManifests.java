@@ -31,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 final class PartManifests {
   private static final Pattern NAME = Pattern.compile("(?i).*manifest(\\.(json|csv|txt))?");
   private static final Pattern ADDRESS = Pattern.compile("\\w+://[^,\t]*");
+  private static final Pattern JSON_START = Pattern.compile("\\uFEFF?\\s*(\\{\\s*\"|\\[\\s*[{\"])");
   private static final Pattern PART =
       Pattern.compile(
           "(?i)(?!.*\\.json$).*(%s|%s)|(.*/)?(part-\\d|\\d+_part_\\d)[^/]*"
@@ -62,13 +63,17 @@ final class PartManifests {
     for (Entry entry : entries) {
       String other = urls.put(checked(manifest, entry), entry.url);
       // A manifest may give both a part's name and its address.
-      if (other != null && !other.endsWith(entry.url) && !entry.url.endsWith(other)) {
+      if (other != null && !endsWithPath(other, entry.url) && !endsWithPath(entry.url, other)) {
         throw Inputs.refusal(
             "%s lists %s and %s, and the folder has one file for both; copy them with their folders, %s"
                 .formatted(manifest, other, entry.url, REMEDY));
       }
     }
     return urls.keySet();
+  }
+
+  private static boolean endsWithPath(String url, String path) {
+    return ("/" + url).endsWith(path.startsWith("/") ? path : "/" + path);
   }
 
   private Path checked(Path manifest, Entry entry) throws IOException {
@@ -102,12 +107,12 @@ final class PartManifests {
 
   /// Null if the file is no manifest.
   private static @Nullable List<Entry> entries(Path file) throws IOException {
-    Format format;
+    byte[] start;
     try (var in = Files.newInputStream(file)) {
-      format = Format.of(in.readNBytes(Format.MAGIC_BYTES));
+      start = in.readNBytes(Format.MAGIC_BYTES);
     }
     List<String> urls = new ArrayList<>();
-    if (format == Format.JSON_LINES || format == Format.JSON_ARRAY) {
+    if (JSON_START.matcher(new String(start, UTF_8)).lookingAt()) {
       JsonNode json = firstValue(file);
       if (json.path("entries").isArray()) {
         return json.path("entries").valueStream().map(PartManifests::entry).toList();

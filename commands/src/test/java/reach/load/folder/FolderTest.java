@@ -2,16 +2,22 @@ package reach.load.folder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+import reach.base.Refusal;
 import reach.load.Loaded;
 
 /// Which of a folder's files are loaded, refused and skipped.
@@ -212,6 +218,73 @@ class FolderTest {
     assertThat(Loaded.files(folder.resolve("day=1")).saved()).containsExactly("a>h1");
     assertThatThrownBy(() -> Loaded.files(folder.resolve("day=2")))
         .hasMessageContaining("has not finished");
+  }
+
+  @Test
+  void aNestedPartitionIsJudgedByItsWholePath() throws IOException {
+    write("year=1/month=1/day=8/part-0.csv", HEADER + "a,h1\n");
+    write("year=1/month=2/day=8/part-0.csv", HEADER + "a,h2\n");
+    write("_temporary/0/task_1/year=1/month=2/day=8/part-1.csv", HEADER + "a,h3\n");
+    assertThat(Loaded.files(folder.resolve("year=1/month=1/day=8")).saved())
+        .containsExactly("a>h1");
+    assertThatThrownBy(() -> Loaded.files(folder.resolve("year=1/month=2/day=8")))
+        .hasMessageContaining("has not finished");
+    assertThatThrownBy(() -> Loaded.files(folder.resolve("year=1")))
+        .hasMessageContaining("has not finished");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "day=2"})
+  void anEarlierJobsSuccessDoesNotVouchForTheNext(String loaded) throws IOException {
+    String staged = "_temporary/0/task_1/day=2/part-1.csv";
+    write("day=2/part-0.csv", HEADER + "a,h1\n");
+    write(staged, HEADER + "a,h2\n");
+    write("_SUCCESS", "");
+    date(staged, "2027-01-02T03:00:05Z");
+    date("_SUCCESS", "2027-01-02T03:00:00Z");
+    assertThat(Loaded.files(folder.resolve(loaded)).saved()).containsExactly("a>h1");
+
+    date("_SUCCESS", "2027-01-01T03:00:00Z");
+    assertThatThrownBy(() -> Loaded.files(folder.resolve(loaded)))
+        .hasMessageContaining("has not finished");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like the leftovers of a finished job",
+      withExceptions = MultipleFailuresError.class)
+  void aCopyThatHasLostItsTimesIsStillRefusedAsUnfinished() throws IOException {
+    String staged = "_temporary/0/task_1/part-1.csv";
+    write("part-0.csv", HEADER + "a,h1\n");
+    write(staged, HEADER + "a,h2\n");
+    write("_SUCCESS", "");
+    date(staged, "2027-01-02T03:00:00Z");
+    date("_SUCCESS", "2027-01-02T03:00:00Z");
+    Refusal refusal = catchThrowableOfType(Refusal.class, () -> Loaded.files(folder));
+    assertSoftly(promise -> promise.assertThat(refusal).hasMessageContaining("has not finished"));
+  }
+
+  private void date(String path, String time) throws IOException {
+    Files.setLastModifiedTime(folder.resolve(path), FileTime.from(Instant.parse(time)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[", "\uFEFF[\r\n  "})
+  void aManifestThatIsABareArrayIsObeyed(String start) throws IOException {
+    write("part-0.csv", HEADER + "a,h1\n");
+    write("manifest.json", start + "\"part-0.csv\", \"part-1.csv\"]");
+    assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContaining("which the folder lacks");
+    write("part-1.csv", HEADER + "a,h2\n");
+    assertThat(Loaded.files(folder).saved()).containsExactlyInAnyOrder("a>h1", "a>h2");
+  }
+
+  @Test
+  void twoAddressesAreOnePartOnlyIfTheirFoldersNamesMatchWhole() throws IOException {
+    write("a.csv", HEADER + "a,h1\n");
+    write("manifest.json", "{\"files\": [\"1/a.csv\", \"/1/a.csv\", \"s3://b/1/a.csv\"]}");
+    assertThat(Loaded.files(folder).saved()).containsExactly("a>h1");
+    write("manifest.json", "{\"files\": [\"1/a.csv\", \"11/a.csv\"]}");
+    assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContaining("one file for both");
   }
 
   @Test

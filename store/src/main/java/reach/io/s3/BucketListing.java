@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -120,7 +122,11 @@ final class BucketListing {
           object.size() == 0 && mark.matches()
               ? folder(mark.group(1))
               : new S3Entry(
-                  bucket, object.key(), object.size(), requireNonNullElse(object.eTag(), "")));
+                  bucket,
+                  object.key(),
+                  object.size(),
+                  requireNonNullElse(object.eTag(), ""),
+                  FileTime.from(requireNonNullElse(object.lastModified(), Instant.EPOCH))));
     }
     for (CommonPrefix below : page.commonPrefixes()) {
       add(folder(parentOf(below.prefix())));

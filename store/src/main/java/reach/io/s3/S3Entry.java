@@ -7,9 +7,15 @@ import org.jspecify.annotations.Nullable;
 /// One version of an object, or a folder.
 ///
 /// @param etag names the version. A folder has none.
-record S3Entry(String bucket, String key, long size, @Nullable String etag)
+/// @param lastModifiedTime known only for an object that was listed
+record S3Entry(
+    String bucket, String key, long size, @Nullable String etag, FileTime lastModifiedTime)
     implements BasicFileAttributes {
   private static final FileTime UNKNOWN = FileTime.fromMillis(0);
+
+  S3Entry(String bucket, String key, long size, @Nullable String etag) {
+    this(bucket, key, size, etag, UNKNOWN);
+  }
 
   @Override
   public boolean isRegularFile() {
@@ -34,11 +40,6 @@ record S3Entry(String bucket, String key, long size, @Nullable String etag)
   @Override
   public Object fileKey() {
     return key;
-  }
-
-  @Override
-  public FileTime lastModifiedTime() {
-    return UNKNOWN;
   }
 
   @Override

@@ -1,20 +1,20 @@
 package reach.store.engine.apply;
 
-import org.roaringbitmap.RoaringBitmap;
-import reach.store.engine.read.ErasedHouseholds;
-import reach.store.table.HouseholdTable;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
 import reach.base.Refusal;
 import reach.question.Question;
 import reach.question.Tally;
+import reach.store.engine.read.ErasedHouseholds;
 import reach.store.engine.state.View;
 import reach.store.engine.state.Views;
 import reach.store.engine.write.StagedMappings;
 import reach.store.record.RecordSource;
 import reach.store.record.Records;
+import reach.store.table.HouseholdTable;
 import reach.store.tree.Tree;
 import reach.store.tree.TreeName;
 
@@ -23,7 +23,8 @@ public final class StagedCount {
   private StagedCount() {}
 
   /// @param checkpoint runs between short stretches of work, and may throw to end it
-  public static Tally of(Question.Staged asked, Views views, HouseholdTable households, Runnable checkpoint)
+  public static Tally of(
+      Question.Staged asked, Views views, HouseholdTable households, Runnable checkpoint)
       throws IOException {
     var firstDays = new Int2IntOpenHashMap(asked.expiring(), asked.firstDays());
     while (true) {
@@ -42,8 +43,13 @@ public final class StagedCount {
         }
         var load = new StagedLoad(asked.load(), runs, view.memory(), List.of());
         long newest = view.memory().totals().snapshot();
-        RoaringBitmap erased = RoaringBitmap.bitmapOfUnordered(ErasedHouseholds.at(newest, view, households).toArray());
-        return bySegment(load.lasting(firstDays::get).filtered(record -> !erased.contains(Records.minor(record))), checkpoint);
+        RoaringBitmap erased =
+            RoaringBitmap.bitmapOfUnordered(
+                ErasedHouseholds.at(newest, view, households).toArray());
+        return bySegment(
+            load.lasting(firstDays::get)
+                .filtered(record -> !erased.contains(Records.minor(record))),
+            checkpoint);
       }
     }
   }
