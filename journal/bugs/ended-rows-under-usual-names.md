@@ -8,7 +8,7 @@
 
 **Fix.** Both are now judged word by word. `ChangeCodes` also refuses a column of any name that holds only letters such as `I`, `U` and `D`. It judges at the end of the input and every 1,000 values, since the first rows of grades or parties look the same.
 
-**Cost.** More columns need `--ignore-column`, such as `session_end_time`.
+**Cost.** More columns need `--ignore-column`, such as `campaign_end_date`. The first version also refused `Hair Removal`, `not_opted_out` and parties in sorted order, as an independent check found.
 
 **Tests.** `TwoReadingsTest.endedRowsAreNoAdds`.
 

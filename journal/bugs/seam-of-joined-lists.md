@@ -12,4 +12,4 @@
 
 **Tests.** `TwoReadingsTest.theSeamOfTwoListsIsNoHousehold`.
 
-**What is left.** Among IDs of many lengths, or of under four characters, two joined ones are a valid ID.
+**What is left.** Among IDs of many lengths, or of under four characters, two joined ones are a valid ID. The first version judged such lists too, and an independent check found sound cookies refused.

@@ -6,8 +6,8 @@
 
 **Cause.** Only a column's name said that it held lists, and only `erase` refused spaces.
 
-**Fix.** `UnsplitLists` refuses a cell whose items have one form, whose column has a plural name, or whose later item also stands alone. Refusing every separator was rejected, since `Autos|Luxury` is a usual name. `DoubleLines` refuses a line of which one word is a date, an address or a long code.
+**Fix.** `UnsplitLists` refuses a cell whose items have one form, whose column has a plural name, or of which two items also stand alone. One was too few: an independent check found `Austin, Texas` refused beside `Texas`. Refusing every separator was rejected, since `Autos|Luxury` is a usual name. `DoubleLines` refuses a line of which one word is a date, an address or a long code.
 
-**Cost.** A taxonomy with both `Travel` and `Interest|Travel` needs a `--list-separator` that no ID has. With the other new checks of this release, `load --check` of 5M rows of three columns took 6.2 to 7.0 s of processor time, against 5.3 to 5.5 s in 0.7.0, in three alternate runs on a busy machine.
+**Cost.** A taxonomy with `Interest`, `Travel` and `Interest|Travel` needs a `--list-separator` that no ID has. With the other new checks of this release, `load --check` of 5M rows of three columns took 6.2 to 7.0 s of processor time, against 5.3 to 5.5 s in 0.7.0, in three alternate runs on a busy machine.
 
 **Tests.** `TwoReadingsTest.aListIsNotOneSegment` and `twoColumnsWithASpaceAreNotOneHousehold`.

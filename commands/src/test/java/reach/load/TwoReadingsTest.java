@@ -88,8 +88,7 @@ class TwoReadingsTest {
   @CsvSource({
     "segment,acme/1|acme/2,acme/3,|",
     "segment_id,7101;7102,7103,;",
-    "audiences,'vip,autos',pets,','",
-    "segment,autos|vip,vip,|"
+    "audiences,'vip,autos',pets,','"
   })
   void aListIsNotOneSegment(String column, String list, String other, String separator) {
     String text = "household\t%s\nh1\t%s\nh2\t%s\n".formatted(column, list, other);
@@ -101,6 +100,33 @@ class TwoReadingsTest {
       assertThat(Loaded.text(input, named, "--list-separator=" + separator).saved()).hasSize(3);
       assertThat(Loaded.text(input, named, "--list-separator=^").saved()).hasSize(2);
     }
+  }
+
+  @Test
+  void aCellIsAListOnceTwoOfItsItemsStandAlone() {
+    String text = PAIRS + "\"New York, New York\",h1\nautos|vip,h2\nvip,h3\n";
+    assertThat(Loaded.text(text).saved()).hasSize(3);
+    assertThat(Loaded.text(text + "autos,h4\n").refusal()).contains("autos|vip");
+  }
+
+  @Test
+  void idsOfManyLengthsHaveNoSeams() {
+    var random = new Random(1);
+    String text = lines(0, 20_000, n -> "c7" + base64(n).substring(0, 10 + random.nextInt(28)));
+    assertThat(Loaded.erase("household\n" + text).saved()).hasSize(20_000);
+  }
+
+  @Test
+  void labelsSortedLettersAndATitleWithANumberLoad() {
+    String text =
+        "Account,5512345\n\nsegment,household,party,topic,consent,week_end_date\n"
+            + lines(
+                0,
+                2_100,
+                n ->
+                    "a,%d,%s,Hair Removal,not_opted_out,"
+                        .formatted(4_100_200 + n, "DIR".charAt(n / 700)));
+    assertThat(Loaded.text(text).saved()).hasSize(2_100);
   }
 
   @Test

@@ -37,7 +37,8 @@ enum FileKind {
           "(?is)(readme|(?-i:LICEN[CS]E)|(md5|sha\\d*)sums)(\\.txt)?|licen[cs]e|notice|changelog"
               + "|makefile|success|done|.*\\.(csv|txt)\\.metadata"
               + "|.*\\.(md|rst|html?|pdf|docx?|pptx?|rtf|sql|sh|py|r|ipynb|ya?ml|toml|ini|xml|avsc"
-              + "|png|jpe?g|gif|svg|db|crc|md5|sha\\d*(sum)?|sig|bak|old|orig)|.*~");
+              + "|png|jpe?g|gif|svg|webp|ico|bmp|tiff?|pyc|jar"
+              + "|db|crc|md5|sha\\d*(sum)?|sig|bak|old|orig)|.*~");
 
   /// JSON that describes an export, and so may name its columns.
   private static final Pattern DESCRIPTION =

@@ -14,7 +14,8 @@ final class ChangeCodes {
   /// Each set in the order of its characters.
   private static final Pattern OF_CHANGES = Pattern.compile("DIU?|DU|AC?DM?U?|CDR?U?|AR|\\+-");
 
-  /// By then a column has shown its other values, and a long input need not end first.
+  /// By then a column that is not sorted has shown its other values, and a long input need not end
+  /// first.
   private static final int ENOUGH_VALUES = 1000;
 
   private static final int MOST_COLUMNS = 1024;
@@ -26,6 +27,8 @@ final class ChangeCodes {
     private final Function<String, BadInput> refusal;
     private final SortedSet<String> codes = new TreeSet<>();
     private boolean hasOtherValues;
+    private boolean isUnsorted;
+    private String last = "";
     private long values;
 
     private Column(Function<String, BadInput> refusal) {
@@ -35,8 +38,10 @@ final class ChangeCodes {
     void note(String value) {
       hasOtherValues |= value.length() > 1;
       if (!hasOtherValues && !value.isEmpty()) {
-        codes.add(String.valueOf(Character.toUpperCase(value.charAt(0))));
-        if (++values % ENOUGH_VALUES == 0) {
+        String code = String.valueOf(Character.toUpperCase(value.charAt(0)));
+        isUnsorted |= !codes.add(code) && !code.equals(last);
+        last = code;
+        if (++values % ENOUGH_VALUES == 0 && isUnsorted) {
           judge();
         }
       }

@@ -32,21 +32,28 @@ public final class OtherColumns {
       Pattern.compile(
           "delet(?!t)|remov(?!ie)|expir|opt(ed)?out|\\bopt(ed)? out|un ?subscri|suppress|tombstone"
               + "|ttl(?![ei])|\\b(valid|effective|eff|active) (to|through|thru|till|end)\\b"
-              + "|\\b(end(s|ed)?|exit(ed)?|left|revoked|deactivated|terminat(ed|ion))"
+              + "|(?<!(week|month|quarter|year|period|report|session) )"
+              + "\\b(end(s|ed)?|exit(ed)?|left|revoked|deactivated|terminat(ed|ion))"
               + " ?(date|datetime|dt|dttm|day|time|timestamp|ts|at|on)\\b");
 
   private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\h_.-]+|(?<=\\p{Ll})(?=\\p{Lu})");
 
+  private static final String REMOVED =
+      "removed|deleted|exited|expired|unsubscribed|opted ?out|revoked|deactivated|suppressed";
+
   private static final String REMOVAL =
-      "(remov(e|ed|al)|delet(e|ed|ion)|exit(ed)?|expired?|inactive|unsubscribed?|opt(ed)? ?out"
-          + "|revoked?|ended|deactivated|suppressed)";
+      REMOVED + "|remov(e|al)|delet(e|ion)|exit|expire|inactive|unsubscribe|opt ?out|ended";
+
+  private static final String SUBJECT =
+      "audience|segment|list|user|member(ship)?|subscription|email|row|record|soft|hard|pending";
 
   /// Matches a value's words. They may say what was left or why, as `Audience Exited` does, while
-  /// `Expired Warranty` names a thing.
+  /// `Expired Warranty` and `Hair Removal` name things.
   private static final Pattern REMOVING_VALUE =
       Pattern.compile(
-          "del|drop(ped)?|(\\w+ ){0,2}%s( (from|by|of|audience|segment|list)\\b.*)?"
-              .formatted(REMOVAL));
+          "del|drop(ped)?|(((%s) ){0,2}(%s)|((?!(no[tn]?|never) )\\w+ ){1,2}(%s))"
+                  .formatted(SUBJECT, REMOVAL, REMOVED)
+              + "( (from|by|of|audience|segment|list)\\b.*)?");
 
   /// Each removal has one of these. They spare other values the patterns.
   private static final List<String> ROOTS =

@@ -20,7 +20,7 @@ final class UnsplitLists {
   private final boolean ofHouseholds;
   private final Set<String> alone = new HashSet<>();
 
-  /// For each item that has followed a separator, a cell in which it did.
+  /// For each item, the first cell that had it beside others.
   private final Map<String, String> cellByItem = new HashMap<>();
 
   private String last = "";
@@ -47,12 +47,13 @@ final class UnsplitLists {
     singles++;
     String key = key(cell);
     alone.add(key);
-    return cellByItem.get(key);
+    String earlier = cellByItem.get(key);
+    return earlier != null && standAlone(items(earlier)) ? earlier : null;
   }
 
   private boolean isList(String column, String cell) {
     lists++;
-    List<String> items = SEPARATOR.splitAsStream(cell).filter(item -> !item.isEmpty()).toList();
+    List<String> items = items(cell);
     if (items.size() < 2) {
       return false;
     }
@@ -63,10 +64,17 @@ final class UnsplitLists {
     if ((areAlike && !ofHouseholds) || PLURAL.matcher(Schema.plain(column)).matches()) {
       return true;
     }
-    // The first item may stand alone as the parent in a taxonomy.
-    List<String> later = items.stream().skip(1).map(this::key).toList();
-    later.forEach(item -> cellByItem.putIfAbsent(item, cell));
-    return later.stream().anyMatch(alone::contains);
+    items.forEach(item -> cellByItem.putIfAbsent(key(item), cell));
+    return standAlone(items);
+  }
+
+  /// One item may, as `Texas` does beside `Austin, Texas`.
+  private boolean standAlone(List<String> items) {
+    return items.stream().map(this::key).filter(alone::contains).count() > 1;
+  }
+
+  private static List<String> items(String cell) {
+    return SEPARATOR.splitAsStream(cell).filter(each -> !each.isEmpty()).distinct().toList();
   }
 
   private String key(String id) {

@@ -53,7 +53,9 @@ final class DoubleLines {
     if (above.indexOf('@') >= 0 && hasTwoAddresses(line) && !hasTwoAddresses(above)) {
       return true;
     }
-    if (line.length() < 2 * SHORTEST_ID || !shape.isOverlong(line.length() - 1)) {
+    if (line.length() < 2 * SHORTEST_ID
+        || !shape.isOverlong(line.length() - 1)
+        || !shape.standsApart(line.length())) {
       return false;
     }
     String next = below.get();

@@ -3,6 +3,7 @@ package reach.load.text;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ final class ListShape {
   /// Lists that are joined have at least so many lines on average.
   private static final int LINES_TO_A_SEAM = 10;
 
+  private static final int FEW_LENGTHS = 3;
   private static final int MOST_STEMS = 20;
   private static final int STEMS_COMPARED = 500;
   private static final int LONG_CODE = 5;
@@ -64,7 +66,7 @@ final class ListShape {
   private final boolean startsWithCode;
   private final Map<IdShape, Integer> counts = new EnumMap<>(IdShape.class);
 
-  /// The lengths of the codes that are no e-mail addresses, in order.
+  /// The distinct lengths of the codes that are no e-mail addresses, in order.
   private final int[] lengths;
 
   /// The length of the shortest code, but for a few that may be strays.
@@ -90,7 +92,7 @@ final class ListShape {
     usualMost =
         ids.stream().mapToInt(String::length).sorted().limit(size - longest).max().orElse(0);
     List<String> bare = all.stream().filter(id -> !id.contains("@")).toList();
-    lengths = bare.stream().mapToInt(String::length).sorted().toArray();
+    lengths = bare.stream().mapToInt(String::length).distinct().sorted().toArray();
     long stems = bare.stream().limit(STEMS_COMPARED).map(IdShape::stem).distinct().count();
     random = stems > Math.clamp(bare.size() / 2, 1, MOST_STEMS);
   }
@@ -102,6 +104,13 @@ final class ListShape {
 
   boolean isOverlong(int length) {
     return length > usualMost;
+  }
+
+  /// Whether the codes have few lengths, and none comes between the usual ones and this. Among
+  /// codes of many lengths, any may be the sum of two others.
+  boolean standsApart(int length) {
+    return Arrays.stream(lengths).filter(each -> each <= usualMost).count() <= FEW_LENGTHS
+        && Arrays.stream(lengths).noneMatch(each -> each > usualMost + 1 && each < length - 2);
   }
 
   boolean hasOneLength() {

@@ -313,7 +313,9 @@ public record TextHeader(
               .toList();
       boolean isList = above.stream().filter(Search::isLoneCode).count() > MOST_CODES_IN_TITLE;
       for (CsvRecord row : above) {
-        if ((isList && isLoneCode(row)) || !isTitle(row.getFields(), header)) {
+        if ((isList && isLoneCode(row))
+            || (holdsHousehold(row.getFields(), header) && !isLabelled(row, above, header))
+            || !isTitle(row.getFields(), header)) {
           sink.atLine(row.getStartingLineNumber());
           throw new BadInput(
               ("%s looks like a row, but the header is below it, on line %d; pass --skip-title"
@@ -328,6 +330,13 @@ public record TextHeader(
       }
     }
 
+    /// As `Account,5512345` is, if its label comes once and an empty line sets the title off.
+    private static boolean isLabelled(CsvRecord row, List<CsvRecord> above, TextHeader header) {
+      return above.getLast().getStartingLineNumber() < header.line - 1
+          && IdShape.of(row.getField(0)) == IdShape.WORD
+          && above.stream().filter(each -> each.getField(0).equals(row.getField(0))).count() == 1;
+    }
+
     private static boolean isLoneCode(CsvRecord row) {
       return hasOneCell(row) && IdShape.of(Ids.unpadded(row.getField(0))) == IdShape.CODE;
     }
@@ -335,9 +344,6 @@ public record TextHeader(
     /// Whether a line cannot be a row: it has another width, an empty ID, or one cell in words that
     /// is unlike the households.
     private boolean isTitle(List<String> cells, TextHeader header) {
-      if (holdsHousehold(cells, header)) {
-        return false;
-      }
       IdColumns columns = header.columns;
       int filled = RowShape.filled(cells);
       List<String> ids = header.idCells(cells);
