@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reach.faults.Recorder.NoProgress;
@@ -42,6 +43,7 @@ final class LocalCluster implements AutoCloseable {
   private final Set<Long> ended = new HashSet<>();
   private final List<String> crashes = new ArrayList<>();
   private final Http http;
+  private Consumer<String> beforeKill = _ -> {};
   private String launcher;
 
   /// Empty while they are the founders.
@@ -145,7 +147,12 @@ final class LocalCluster implements AutoCloseable {
     command("/v1/nodes/" + name + "/drain", Map.of());
   }
 
+  void beforeKill(Consumer<String> listener) {
+    beforeKill = listener;
+  }
+
   void kill(String... names) {
+    Stream.of(names).forEach(beforeKill);
     List<ProcessHandle> doomed = Stream.of(names).flatMap(n -> process(n).stream()).toList();
     doomed.forEach(process -> ended.add(process.pid()));
     doomed.forEach(ProcessHandle::destroyForcibly);
@@ -320,10 +327,6 @@ final class LocalCluster implements AutoCloseable {
   private void signal(String signal, String name) throws IOException, InterruptedException {
     long pid = process(name).orElseThrow(() -> new NoProgress(name + " died by itself")).pid();
     Shell.run("sh", "-c", "kill -" + signal + " " + pid);
-  }
-
-  long pid(String name) {
-    return node(name).pid;
   }
 
   /// Checks the command line too, because a dead node's pid may have gone to another program.

@@ -97,15 +97,11 @@ final class Nemesis {
   }
 
   private void recordSolvers(List<String> restarting) {
-    recordSolvers(workload.history().now(), restarting);
-  }
-
-  private void recordSolvers(long time, List<String> restarting) {
     Map<String, Integer> byUrl =
         cluster.withRole("gateway").stream()
             .filter(node -> !restarting.contains(node))
             .collect(toMap(cluster::url, node -> solvers.getOrDefault(node, firstSolver)));
-    workload.history().add(new Event.Solvers(time, byUrl));
+    workload.history().add(new Event.Solvers(workload.history().now(), byUrl));
   }
 
   /// Moves the cluster to the formats of the build that all its nodes run.
@@ -129,16 +125,16 @@ final class Nemesis {
 
   /// A gateway that the mishap restarts comes back on the next release, ahead of its turn.
   private void playInARoll(Mishap mishap) throws Exception {
-    long start = workload.history().now();
-    Map<String, Long> older =
-        cluster.withRole("gateway").stream()
-            .filter(node -> Integer.valueOf(firstSolver).equals(solvers.get(node)))
-            .collect(toMap(node -> node, cluster::pid));
+    List<String> killed = new ArrayList<>();
+    cluster.beforeKill(
+        node -> {
+          if (solvers.replace(node, firstSolver, firstSolver + 1)) {
+            killed.add(node);
+            recordSolvers(killed);
+          }
+        });
     play(mishap);
-    List<String> restarted =
-        older.keySet().stream().filter(node -> cluster.pid(node) != older.get(node)).toList();
-    recordSolvers(start, restarted);
-    restarted.forEach(node -> solvers.put(node, firstSolver + 1));
+    cluster.beforeKill(_ -> {});
     recordSolvers(List.of());
   }
 
