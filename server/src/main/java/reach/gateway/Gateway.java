@@ -104,12 +104,14 @@ public final class Gateway implements AutoCloseable {
   /// while a 503 would reach the user.
   public void finishRequests(Duration limit) {
     Deadline deadline = Deadline.after(limit);
+    // Browsers and proxies open connections that they may never use.
+    Deadline firstBytes = deadline.atMost(Timing.ATTEMPT_TIMEOUT);
     for (Connector connector : requests.getServer().getConnectors()) {
       var _ = connector.shutdown();
     }
     do {
       LockSupport.parkNanos(Timing.URGENT_PERIOD.toNanos());
-    } while ((JettySettings.awaitsRequest(requests.getServer())
+    } while ((JettySettings.awaitsRequest(requests.getServer(), !firstBytes.passed())
             || requests.getCurrentRequestCount() > 0)
         && !deadline.passed());
   }

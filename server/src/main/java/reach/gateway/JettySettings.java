@@ -130,9 +130,11 @@ final class JettySettings {
     server.getBeans(ServerConnector.class).forEach(connector -> connector.setAccepting(true));
   }
 
-  /// Whether some connection has yet to bring its first request, or is in the middle of one. No
-  /// handler knows of a request until all its headers have come.
-  static boolean awaitsRequest(Server server) {
+  /// Whether some connection is in the middle of a request. No handler knows of one until all its
+  /// headers have come.
+  ///
+  /// @param unusedToo whether a connection that has yet to send anything counts
+  static boolean awaitsRequest(Server server, boolean unusedToo) {
     return Arrays.stream(server.getConnectors())
         .flatMap(connector -> connector.getConnectedEndPoints().stream())
         .map(EndPoint::getConnection)
@@ -142,7 +144,7 @@ final class JettySettings {
             link ->
                 link instanceof HttpConnection http
                     && !http.getParser().isTerminated()
-                    && (http.getMessagesIn() == 0 || !http.getParser().isStart()));
+                    && ((unusedToo && http.getMessagesIn() == 0) || !http.getParser().isStart()));
   }
 
   private static SslContextFactory.Server encryption(SSLContext tls) {
