@@ -84,6 +84,19 @@ class PodFolderTest {
   }
 
   @Test
+  void aNewAuthorityReplacesADamagedCertificate() throws IOException {
+    String hosts = "127.0.0.1\n127.0.0.2\n127.0.0.3\n";
+    configure(hosts, "--reissue-days", "365").succeeded();
+    Path secrets = temp.resolve("prod/nodes/127.0.0.1/secrets");
+    Files.writeString(secrets.resolve("node.pem"), "");
+
+    configure(hosts, "--new-authority").succeeded();
+
+    assertThat(Credentials.ofNode(secrets).expiry())
+        .isCloseTo(Instant.now().plus(365, DAYS), within(1, DAYS));
+  }
+
+  @Test
   void aListThatCannotBeStatefulSetsMakesNoCluster() throws IOException {
     assertThat(configure(FIRST + "10.0.0.1 shard\n", "--kubernetes").err())
         .contains("POD.SERVICE.NAMESPACE.svc");

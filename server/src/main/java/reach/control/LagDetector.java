@@ -69,6 +69,10 @@ final class LagDetector {
 
   private final Duration dead;
   private final SnapshotAges ages;
+
+  /// By group, until when no node is blamed for not copying it, since it lately had no source.
+  private final Map<Integer, Long> excusedUntilMillis = new HashMap<>();
+
   private final Map<String, Long> processes = new HashMap<>();
   private final Set<String> lagging = new TreeSet<>();
   private final Set<String> notCopying = new TreeSet<>();
@@ -163,8 +167,16 @@ final class LagDetector {
     long now = observation.progress().timeMillis();
     lagging.retainAll(nodesWith(_ -> true));
     lagging.addAll(nodesWith(each -> each.getValue().hasFailed(now)));
+    excusedUntilMillis.values().removeIf(until -> until <= now);
+    observation
+        .groups()
+        .filter(group -> observation.copies(group).isEmpty())
+        .forEach(group -> excusedUntilMillis.put(group, now + dead.toMillis()));
     Set<String> stalled =
-        nodesWith(each -> observation.cannotCopy(each.getKey().node(), each.getKey().group()));
+        nodesWith(
+            each ->
+                !excusedUntilMillis.containsKey(each.getKey().group())
+                    && observation.cannotCopy(each.getKey().node(), each.getKey().group()));
     var nowTroubled = new TreeSet<>(lagging);
     nowTroubled.addAll(stalled);
     for (String node : nowTroubled) {

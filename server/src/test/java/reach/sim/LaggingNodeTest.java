@@ -164,6 +164,25 @@ class LaggingNodeTest {
         });
   }
 
+  @Test
+  void anEmptiedNodeIsNotBlamedForTheTimeThatItsSourcesWereDown() {
+    play(
+        new Shape(6, 3, 3, 3, 1, 1, 6),
+        cluster -> {
+          cluster.await("truncation", () -> !cluster.progress().logIsWhole());
+          List<SimNode> holders = cluster.holders(0);
+          holders.forEach(SimNode::kill);
+          holders.getFirst().replaceDisk(new Volume());
+          holders.getFirst().start();
+          cluster.passSeconds(3 * Cluster.DEAD_SECONDS);
+          cluster.network.slowness.put("shard.acquire", Duration.ofSeconds(1));
+          holders.subList(1, 3).forEach(SimNode::start);
+          cluster.passSeconds(15);
+          assertThat(cluster.status().warnings()).noneMatch(each -> each.contains("lately"));
+          cluster.network.slowness.clear();
+        });
+  }
+
   private static void awaitCancellation(Cluster cluster, SimNode target) {
     cluster.await("the move", () -> keepsGroups(cluster, target));
     cluster.await("its end", () -> !keepsGroups(cluster, target));

@@ -121,9 +121,10 @@ public final class ClusterFolder {
   /// shows that, also in a folder that an earlier release made.
   public Duration certificateLifetime(Blueprint blueprint) throws IOException {
     for (Member member : blueprint.members()) {
-      Path secrets = node(member).resolve(SECRETS);
-      if (Files.exists(secrets.resolve("node.pem"))) {
-        return Authority.lifetimeIn(secrets);
+      try {
+        return Authority.lifetimeIn(node(member).resolve(SECRETS));
+      } catch (IOException _) {
+        // A missing or damaged certificate must not bar its own replacement.
       }
     }
     return Authority.LIFETIME;

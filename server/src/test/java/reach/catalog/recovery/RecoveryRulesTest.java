@@ -327,6 +327,15 @@ final class RecoveryRulesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "an accepted loss waives the wait for one era only",
+      withExceptions = AssertionError.class)
+  void votersThatHaveAcceptedALossDoNotAwaitTheGoneNodeAgain() {
+    assertThat(new DiskMix(Collections.nCopies(5, Disk.FORKED_LATER), Disk.AWAY).verdicts())
+        .doesNotHaveAnyElementsOfTypes(RecoveryRules.Await.class);
+  }
+
+  @Test
   void sevenNodesRestartWithoutAnyOne() {
     for (DiskMix mix :
         List.of(

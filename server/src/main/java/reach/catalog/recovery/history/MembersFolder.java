@@ -29,6 +29,15 @@ record MembersFolder(NodeConfig config) {
     return files().readVoters().orElseGet(() -> VoterSet.of(config.founders()));
   }
 
+  /// Those that a blank node goes by. One that got a vote and gave it up again has no more say in a
+  /// rebuild than any other.
+  VoterSet votersOfARebuild() {
+    VoterSet founders = VoterSet.of(config.founders());
+    VoterSet kept = voters();
+    String self = config.self().name();
+    return kept.includes(self) || founders.includes(self) ? kept : founders;
+  }
+
   /// As [RecoveryFiles#verify]. A node that has never voted has no such folder.
   void verify() throws IOException {
     if (Files.exists(files().folder())) {

@@ -60,7 +60,7 @@ final class VoterNews {
     broadcast = new Broadcast(host);
     founders = VoterSet.of(host.config().founders());
     stored = files.readVoters().orElse(founders);
-    kept = blank ? new MembersFolder(host.config()).voters() : founders;
+    kept = blank ? new MembersFolder(host.config()).votersOfARebuild() : founders;
     host.voters().set(stored.version() == 0 ? kept : stored);
     hearsayEnds = host.scheduler().after(HEARSAY_LASTS);
     nextAsking = host.scheduler().after(Duration.ZERO);

@@ -31,6 +31,7 @@ import reach.cluster.Address;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
+import reach.cluster.VoterSet;
 import reach.manifest.Configs;
 import reach.manifest.client.CommitMarker;
 import reach.manifest.client.ManifestClient;
@@ -51,6 +52,17 @@ final class CommitMarkTest {
   private final List<Member> members = config.founders();
 
   @TempDir Path dir;
+
+  @Test
+  void aNodeThatHeldAVoteForAWhileNamesNoVotersForARebuild() throws IOException {
+    List<Member> founders = nodes(3, 2, List.of(Role.LOG)).reversed();
+    Host former = host(founders);
+    var later = new VoterSet(6, founders.subList(1, 4), null, null);
+    new MembersFolder(former.config()).files().write(later);
+
+    assertThat(new VoterNews(former, () -> Reports.BLANK, /* blank= */ true).kept()).isNull();
+    assertThat(former.voters().get()).isEqualTo(VoterSet.of(founders));
+  }
 
   @Test
   void aMarkAndAPromiseOutlastARestart() {
@@ -331,7 +343,7 @@ final class CommitMarkTest {
             config.sharding(),
             "",
             false,
-            dir,
+            dir.resolve("data"),
             dir.resolve("secrets"),
             1,
             60);
