@@ -13,3 +13,5 @@
 **Tests.** `CommandsTest.aListOfSegmentsIsReadAsASpreadsheetSavesIt` and `aDeletionNeverGuessesWhatItsFileMeans`.
 
 **Rejected.** Letting `delete` take the written ID if it exists. Repeating the command would then delete the bare one too.
+
+**Failed try.** An independent check found that the first version took `Acme|Segment|One` for a header, and bare IDs above a header for a title. What is skipped is now looked up in the cluster too.

@@ -13,3 +13,5 @@
 **Tests.** `RateCardTest`.
 
 **What is left.** A listing without `size`, whose only guarded cells are decades such as `'80s hits`, is the same file as a provider's card.
+
+**Failed try.** An independent check found that the first version did not know a listing that lacked `name` or `cpm`, and dropped the apostrophe of `'08-12 Civic owners`.

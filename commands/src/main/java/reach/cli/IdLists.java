@@ -36,7 +36,10 @@ record IdLists(ReachClient client, When when) {
   List<String> of(List<String> ids, List<Path> files) {
     List<String> all = new ArrayList<>(decoded(ids));
     for (Path file : files) {
-      all.addAll(meant(SegmentFile.read(file, /* changes= */ false, /* needsLineEnd= */ false)));
+      all.addAll(
+          meant(
+              SegmentFile.read(
+                  file, /* changes= */ false, /* needsLineEnd= */ false, this::refuseSegments)));
     }
     return all;
   }
@@ -49,7 +52,8 @@ record IdLists(ReachClient client, When when) {
   /// A line that a segment has as it is needs `verbatim`. Otherwise a repeat of a deletion would
   /// find that segment gone, and delete the bare one.
   List<String> toChange(Path file, boolean verbatim, boolean needsLineEnd) {
-    List<Line> lines = SegmentFile.read(file, /* changes= */ true, needsLineEnd);
+    List<Line> lines =
+        SegmentFile.read(file, /* changes= */ true, needsLineEnd, this::refuseSegments);
     if (verbatim) {
       return lines.stream().map(Line::written).toList();
     }
@@ -72,6 +76,14 @@ record IdLists(ReachClient client, When when) {
               .formatted(argument));
     }
     return arguments;
+  }
+
+  private void refuseSegments(List<String> skipped) {
+    List<String> segments = existing(skipped.stream()).stream().sorted().toList();
+    require(
+        segments.isEmpty(),
+        BadInput.quote(segments)
+            + " is a segment, but stands where a title or header would; start the file with the header segment");
   }
 
   private List<String> meant(List<Line> lines) {

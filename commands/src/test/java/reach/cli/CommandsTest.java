@@ -169,6 +169,19 @@ class CommandsTest {
   }
 
   @Test
+  void aSegmentIsNeverSkippedAsATitleOrHeader() throws IOException {
+    for (String id : List.of("m1", "Auto intenders")) {
+      Path file = Files.writeString(folder.resolve("ids"), id + "\nsegment,name\nm3,x\n");
+      Run run = run(new PlanCommand(), having(id, PLAN), "--exclude-file", file.toString());
+      assertThat(run.code()).isOne();
+      assertThat(run.err()).contains(id, "header");
+    }
+    Path file = Files.writeString(folder.resolve("ids"), "A|Segment|1\nb\n");
+    Run run = run(new PlanCommand(), having("b", PLAN), "--exclude-file", file.toString());
+    assertThat(run.request()).contains("[\"A|Segment|1\",\"b\"]");
+  }
+
+  @Test
   void anExclusionWithASecondColumnIsNotPassedOver() throws IOException {
     Path file = Files.writeString(folder.resolve("ids"), "a/1,Autos\n");
     Run run = run(new PlanCommand(), having("a/1", PLAN), "--exclude-file", file.toString());

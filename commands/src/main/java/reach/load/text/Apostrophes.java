@@ -8,16 +8,19 @@ import reach.load.input.BadInput;
 /// cells of one file. The commands' CSV puts one before every cell that starts with no letter.
 final class Apostrophes {
   private static final Pattern GUARDED = Pattern.compile("'\\P{L}");
+  private static final Pattern YEAR = Pattern.compile("'\\d\\d\\b");
   private static final Pattern DECADE = Pattern.compile("'\\d0'?s\\b");
 
   /// As in `'96 Olympics` and `'24' fans`.
-  private static final Pattern YEAR_OR_QUOTE = Pattern.compile("'\\d\\d |'[^-+=@'].*'(?!\\p{L})");
+  private static final Pattern YEAR_OR_QUOTE =
+      Pattern.compile("'\\d\\d |'0\\d\\b|'[^-+=@'].*'(?!\\p{L})");
 
   private final @Nullable Boolean chosen;
   private final boolean isListing;
   private boolean hasGuards;
   private boolean lacksGuards;
   private @Nullable String doubtful;
+  private @Nullable String mayBeYear;
 
   /// @param chosen whether the user has said that they are guards
   /// @param isListing whether the header is that of `reach segments --csv`
@@ -50,12 +53,16 @@ final class Apostrophes {
       return isListing ? bare : cell;
     } else {
       hasGuards = true;
+      mayBeYear = YEAR.matcher(cell).lookingAt() ? cell : mayBeYear;
     }
     return bare;
   }
 
   /// Refuses a file whose other cells speak against the way in which a doubtful one was read.
   void finish() {
+    if (mayBeYear != null && lacksGuards && !isListing) {
+      throw twoReadings(mayBeYear);
+    }
     if (doubtful != null && (isListing ? lacksGuards : hasGuards)) {
       throw twoReadings(doubtful);
     }

@@ -21,7 +21,7 @@ import reach.load.text.SegmentSheet.Header;
 /// Reads a file of segments' names and prices.
 public final class RateCard {
   private static final int MOST_BAD_ROWS = 1000;
-  private static final List<String> LISTING = List.of("segment", "size", "name", "cpm");
+  private static final List<String> LISTING = List.of("segment", "size");
   private static final Pattern LIKE_PRICE = Pattern.compile("price|cpm|cmp|rate|cost");
   private static final Pattern LIKE_NAME = Pattern.compile("name|label|title");
 
@@ -42,13 +42,7 @@ public final class RateCard {
     name = header.column(RateCard::namesName);
     cpm = header.column(RateCard::namesCpm);
     apostrophes =
-        new Apostrophes(
-            keepsApostrophes == null ? null : !keepsApostrophes,
-            header.names().stream()
-                .map(Schema::plain)
-                .limit(LISTING.size())
-                .toList()
-                .equals(LISTING));
+        new Apostrophes(keepsApostrophes == null ? null : !keepsApostrophes, isListing(header));
   }
 
   /// Gives the valid rows to `sink`, and returns the first of the others.
@@ -89,9 +83,18 @@ public final class RateCard {
 
   private static Header headerOf(SegmentSheet sheet) {
     return sheet
-        .header(names -> names.stream().anyMatch(each -> namesName(each) || namesCpm(each)))
+        .header(line -> line.names().stream().anyMatch(each -> namesName(each) || namesCpm(each)))
         .orElseThrow(
             () -> new BadInput("the header must have segment, and one or both of name and cpm"));
+  }
+
+  /// Whether it starts as `reach segments --csv` does, less any column of details.
+  private static boolean isListing(Header header) {
+    return header.names().stream()
+        .map(Schema::plain)
+        .limit(LISTING.size())
+        .toList()
+        .equals(LISTING);
   }
 
   private static boolean namesName(String column) {

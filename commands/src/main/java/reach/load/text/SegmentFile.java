@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import reach.api.IdLimits;
@@ -67,12 +68,15 @@ public final class SegmentFile {
   ///
   /// @param changes whether the segments are to be changed, so that no column may be ignored
   /// @param needsLineEnd whether to refuse a file that may be cut inside its last ID
-  public static List<Line> read(Path file, boolean changes, boolean needsLineEnd) {
+  /// @param skipped is given what was taken for a title or a header
+  public static List<Line> read(
+      Path file, boolean changes, boolean needsLineEnd, Consumer<List<String>> skipped) {
     List<Line> lines;
     try (var in = new LineEnd(Files.newInputStream(file))) {
       var sheet = new SegmentSheet(in);
       try {
         lines = new SegmentFile(in).read(sheet, changes);
+        skipped.accept(sheet.skipped());
       } catch (BadInput e) {
         throw new Refusal(
             Reason.MALFORMED, "%s, line %d: %s".formatted(file, sheet.line(), e.getMessage()));
@@ -94,7 +98,7 @@ public final class SegmentFile {
   }
 
   private List<Line> read(SegmentSheet sheet, boolean changes) throws IOException {
-    Optional<Header> found = sheet.header(_ -> true);
+    Optional<Header> found = sheet.header(SegmentFile::isNoId);
     if (found.isEmpty()) {
       sheet.readLines(this::addLine);
       return lines;
@@ -102,7 +106,7 @@ public final class SegmentFile {
     Header header = found.get();
     int segment = header.segment();
     for (String name : header.names()) {
-      if (changes && !Schema.namesOneSegment(name) && !DETAILS.contains(Schema.plain(name))) {
+      if (changes && !isIdOrDetail(name)) {
         throw new BadInput(
             "the column %s may say that not all of each segment is meant; remove it if all is"
                 .formatted(BadInput.quote(name)));
@@ -119,6 +123,16 @@ public final class SegmentFile {
           }
         });
     return lines;
+  }
+
+  /// `Acme|Segment|One` and `Segment, Luxury` are IDs.
+  private static boolean isNoId(Header header) {
+    return (header.delimiter() != '|' && !header.isPadded())
+        || header.names().stream().allMatch(SegmentFile::isIdOrDetail);
+  }
+
+  private static boolean isIdOrDetail(String column) {
+    return Schema.namesOneSegment(column) || DETAILS.contains(Schema.plain(column));
   }
 
   private void addLine(String written) {

@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,7 @@ final class SegmentSheet {
 
   private final InputStream rest;
   private final byte[] start;
+  private final List<String> skipped = new ArrayList<>();
   private long line = 1;
 
   /// The line that names a column of segments.
@@ -56,7 +58,7 @@ final class SegmentSheet {
       }
     }
 
-    private boolean isPadded() {
+    boolean isPadded() {
       return names.stream().anyMatch(name -> !name.equals(Ids.unpadded(name)));
     }
 
@@ -77,15 +79,20 @@ final class SegmentSheet {
     return line;
   }
 
+  /// What was taken for a title or a header of several columns, though a segment may be named so.
+  List<String> skipped() {
+    return skipped;
+  }
+
   /// @param isComplete whether the names of a line are enough for a header
-  Optional<Header> header(Predicate<List<String>> isComplete) {
+  Optional<Header> header(Predicate<Header> isComplete) {
     if (Format.of(start) != Format.TEXT && Format.of(start) != Format.EMPTY) {
       throw new BadInput("it is a workbook, JSON or a packed file; save it as CSV");
     }
     Optional<Header> header =
         TextHeader.DELIMITERS.stream()
             .flatMap(this::headers)
-            .filter(each -> isComplete.test(each.names))
+            .filter(isComplete)
             .min(Comparator.comparingInt(Header::line));
     header.ifPresent(this::refuseRowsAbove);
     return header;
@@ -109,15 +116,17 @@ final class SegmentSheet {
     int named = RowShape.filled(header.names);
     for (CsvRecord row : rows) {
       line = row.getStartingLineNumber();
+      if (row.getFieldCount() > 1) {
+        skipped.add(String.join(String.valueOf(header.delimiter), row.getFields()));
+      }
       if (line == header.line) {
         return;
       }
+      boolean isNarrow = row.getFieldCount() < named || RowShape.filled(row.getFields()) == 1;
       boolean isTitle =
-          named == 1
-              ? isInWords.test(row) && !idsAreInWords
-              : row.getFieldCount() < named
-                  || RowShape.filled(row.getFields()) == 1
-                  || (isInWords.test(row) && !idsAreInWords);
+          (isInWords.test(row) && !idsAreInWords)
+              || (named > 1 && isNarrow && IdShape.of(row.getField(0).strip()) != IdShape.CODE);
+      skipped.add(row.getField(0));
       if (!isTitle) {
         throw new BadInput(
             "%s looks like a row, but the header is below it, on line %d; put the header first"
@@ -155,15 +164,15 @@ final class SegmentSheet {
     return cell;
   }
 
-  private void read(CsvReader.CsvReaderBuilder reader, int skipped, Consumer<List<String>> sink)
+  private void read(CsvReader.CsvReaderBuilder reader, int headerLine, Consumer<List<String>> sink)
       throws IOException {
     var in = new SequenceInputStream(new ByteArrayInputStream(start), rest);
     try (CsvReader<CsvRecord> rows =
         reader.maxBufferSize(2 * LONGEST_ROW).build(TextHeader.handler(LONGEST_ROW), in)) {
-      rows.skipLines(Math.max(0, skipped - 1));
+      rows.skipLines(Math.max(0, headerLine - 1));
       for (CsvRecord row : rows) {
         line = row.getStartingLineNumber();
-        if (line > skipped && !TextHeader.isBlank(row.getFields())) {
+        if (line > headerLine && !TextHeader.isBlank(row.getFields())) {
           sink.accept(withoutMark(row.getFields()));
         }
       }

@@ -79,6 +79,8 @@ class RateCardTest {
           segment,name,cpm,notes~a,x,2,8,         @ no column's name
           segment,name,price~a,x,1                @ may hold the cpm
           a,x,1~segment,name,cpm~b,x,1            @ header is below it
+          segment,name,cpm~a,'18-22 Kia,1~b,24,1  @ --no-apostrophes
+          a/1,1~segment,name,cpm~b,x,1            @ header is below it
           segment,name,cpm~a,'96 Olympics,1       @ --no-apostrophes
           segment,name,cpm~a,'80s hits,1~'7,x,1   @ --no-apostrophes
           """)
@@ -92,6 +94,7 @@ class RateCardTest {
     assertThat(read("Segment,Name,Size,CPM~a,'80s hits,1.2M,2")).isEqualTo("a>'80s hits>2");
     assertThat(read("segment,size,name,cpm~a,3,'80s hits,2~b,3,''90s,2"))
         .isEqualTo("a>80s hits>2~b>'90s>2");
+    assertThat(read("segment,size,cpm,name~'90s,3,2,x")).isEqualTo("90s>x>2");
     byte[] card = "segment,name,cpm\na,'96 Olympics,1\n".getBytes(UTF_8);
     assertThat(read(card, true)).isEqualTo("a>'96 Olympics>1");
     assertThat(read(card, false)).isEqualTo("a>96 Olympics>1");
