@@ -3,6 +3,7 @@ package reach.plan.budget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import reach.plan.SegmentLists;
 
@@ -250,12 +251,15 @@ final class WorthSearch {
         .max(Comparator.comparingDouble(Bar::worth))
         .ifPresent(bars::add);
     // Where one pick takes much of the money, a larger one that fits may beat it at any price.
-    best.steps().stream()
+    Optional<Bar> larger = best.steps().stream()
         .max(Comparator.comparingDouble(step -> step.gain() * step.price()))
         .filter(step -> step.gain() * step.price() > MAJOR_COST * money)
-        .ifPresent(step -> bars.add(new Bar(Double.POSITIVE_INFINITY, step.gain(), money, 1)));
+        .map(step -> new Bar(Double.POSITIVE_INFINITY, step.gain(), money, 1));
+    larger.ifPresent(bars::add);
     if (greedy.isShared()) {
       bars.addAll(sharedBars(bars.getFirst(), negligible / slots));
+      // So may one that fits only once a cheaper pick has paid for part of it.
+      larger.ifPresent(bar -> bars.add(bar.sharing(best.gain())));
     }
     return bars;
   }
