@@ -13,3 +13,5 @@
 **Cost.** The arrow keys no longer step the numbers.
 
 **Tests.** In `PageIT`: `aDecimalCommaIsADecimalPoint` and `anAmountWithNoSureReadingIsRefused`.
+
+**A gap in the first fix.** An independent reading found that it refused a budget of `2.500` but took `12.345`, which has two readings too. Both are now refused. So that a link or saved plan with such a budget still runs, the page writes it as `12.3450` (`aLinksBudgetWithThreeDecimalsHasOneReading`).

@@ -1,6 +1,6 @@
 // Ties the page together: the token, the form, running a plan, and what to say when that fails.
 
-import { amountIn, checkAmount } from "./amounts.js";
+import { amountIn, checkAmount, fillAmount } from "./amounts.js";
 import * as api from "./api.js";
 import { Picker } from "./picker.js";
 import { downloadPlan, savePlan, showPlan, showUnmatched, unpricedNote } from "./plan.js";
@@ -289,7 +289,7 @@ function prove() {
 
 function fillForm({ k, lists, pricing }) {
   byId("k").value = k;
-  SUMS.forEach((name) => (byId(name).value = pricing[name] ?? ""));
+  SUMS.forEach((name) => fillAmount(name, pricing[name]));
   byId("billing").value = pricing.billing ?? "highest";
   pickers.forEach((picker) => picker.reset(lists[picker.field]));
 }

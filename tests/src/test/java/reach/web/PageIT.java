@@ -929,6 +929,7 @@ class PageIT {
         "budget|5k",
         "budget|1,500",
         "budget|2.500",
+        "budget|12.345",
         "max_cpm|$2",
         "impressions|1,5",
         "k|1.000"
@@ -940,6 +941,15 @@ class PageIT {
     browser.find("#" + box).sendKeys(typed, Keys.ENTER);
     assertThat(browser.find("#" + box).getDomProperty("validationMessage")).contains(typed);
     assertThat(browser.texts("#run")).containsExactly("Run plan");
+  }
+
+  @Test
+  void aLinksBudgetWithThreeDecimalsHasOneReading() {
+    browser.open(page + "#k=2&impressions=100&budget=12.345&v=1");
+    eventually(
+        () -> assertThat(browser.find("#budget").getDomProperty("value")).isEqualTo("12.3450"));
+    browser.find("#impressions").sendKeys("0");
+    assertThat(browser.find("#budget").getDomProperty("validationMessage")).isEmpty();
   }
 
   @Test

@@ -38,9 +38,7 @@ class LateFitTest {
       data.add(i + "@" + price, data.fresh(size));
     }
     Pricing pricing =
-        Pricing.ofImpressions(1_000)
-            .withBilling(Billing.LOWEST)
-            .withBudget(BigDecimal.valueOf(5));
+        Pricing.ofImpressions(1_000).withBilling(Billing.LOWEST).withBudget(BigDecimal.valueOf(5));
     PairSource source = data.source();
     try (Lab lab = new Lab(source, dir)) {
       PricedLab.byIds(lab, source)

@@ -251,10 +251,11 @@ final class WorthSearch {
         .max(Comparator.comparingDouble(Bar::worth))
         .ifPresent(bars::add);
     // Where one pick takes much of the money, a larger one that fits may beat it at any price.
-    Optional<Bar> larger = best.steps().stream()
-        .max(Comparator.comparingDouble(step -> step.gain() * step.price()))
-        .filter(step -> step.gain() * step.price() > MAJOR_COST * money)
-        .map(step -> new Bar(Double.POSITIVE_INFINITY, step.gain(), money, 1));
+    Optional<Bar> larger =
+        best.steps().stream()
+            .max(Comparator.comparingDouble(step -> step.gain() * step.price()))
+            .filter(step -> step.gain() * step.price() > MAJOR_COST * money)
+            .map(step -> new Bar(Double.POSITIVE_INFINITY, step.gain(), money, 1));
     larger.ifPresent(bars::add);
     if (greedy.isShared()) {
       bars.addAll(sharedBars(bars.getFirst(), negligible / slots));
