@@ -14,7 +14,7 @@ then. [The manual](../README.md#documentation) describes it as it is. [Bugs](#bu
 | Interfaces | [loading](loading.md), [stray lines](stray-lines.md), [folders and formats](folders-and-formats.md), [the Kafka consumer](kafka-consumer.md), [reading batches](csv-parsing.md), [unmatched names](unmatched-and-cluster-names.md), [running nodes](running-nodes.md), [loading from S3](loading-from-s3.md), [tokens for teams](team-tokens.md), [Kubernetes](kubernetes.md) |
 | Testing | [fault tests](fault-tests.md), [simulation](simulation.md), [the workload](workload.md), [the test of work](test-of-work.md), [bands](bands-in-the-benchmark.md) |
 | The code | [the server's size](server-size.md) |
-| Past figures | [the baseline](00-baseline.md), [going up in size](scale.md), [0.3.0](figures-0.3.0.md), [0.5.0 and 0.6.0](figures-0.5.0-and-0.6.0.md), [on the way to 0.7.0](figures-0.7.0.md), [one dense replica](figures-of-one-dense-replica.md), [many machines, up to 0.5.0](figures-on-many-machines-0.5.0.md) |
+| Past figures | [the baseline](00-baseline.md), [going up in size](scale.md), [0.3.0](figures-0.3.0.md), [0.5.0 and 0.6.0](figures-0.5.0-and-0.6.0.md), [on the way to 0.7.0](figures-0.7.0.md), [what the fixes of 0.8.0 cost](figures-0.8.0.md), [one dense replica](figures-of-one-dense-replica.md), [many machines, up to 0.5.0](figures-on-many-machines-0.5.0.md) |
 
 Older entries use words that the code has since dropped:
 
@@ -303,6 +303,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 
 ### Fixed or tried for 0.8.0
 
+- [After an accepted loss, the voters wait for the gone nodes again](bugs/accepted-loss-awaits-gone-nodes-again.md)
 - [An accepted loss did not revive a catalog from before a change of voters](bugs/accepted-loss-elects-by-former-voters.md)
 - [Adding a pod undid `--reissue-days`](bugs/adding-a-pod-undoes-reissue-days.md)
 - [An erasure missed households behind an apostrophe](bugs/apostrophe-hides-a-household.md)
@@ -314,7 +315,10 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [`check` did not read `members/`](bugs/check-skips-members.md)
 - [A file's counter was taken for a part of its time](bugs/counter-taken-for-minutes.md)
 - [A broken connection to S3 passed for an answer](bugs/cut-reply-of-s3-passes-for-an-answer.md)
+- [A damaged certificate barred a new authority](bugs/damaged-certificate-bars-a-new-authority.md)
 - [Under a rule of expiry, one flipped bit in each copy's change log lost the group](bugs/dated-parts-cannot-be-mended.md)
+- [A plan missed a dear segment that fits only after a cheaper one](bugs/dear-segment-that-fits-after-a-runner-up.md)
+- [A replica that gave way to a sounder one copied a harmed one](bugs/differing-replica-copies-a-harmed-peer.md)
 - [A log node's drain did not end while a replica was down](bugs/drain-of-a-log-node-never-ends.md)
 - [On top of a bought plan, `quality_floor` is false](bugs/earlier-picks-lower-the-ceiling.md)
 - [A question that holds an earlier plan's picks gets a reach up to 3.9% out](bugs/earlier-picks-sway-the-reach.md)
@@ -324,11 +328,14 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [An erasure took its household's days from earlier snapshots](bugs/erasure-takes-days-from-pinned-snapshots.md)
 - [A list that held only an error message replaced its segment](bugs/error-text-replaces-a-segment.md)
 - [`scripts/faults` did not compile](bugs/fault-script-does-not-compile.md)
+- [A finished partition was refused while another was written](bugs/finished-partition-is-refused.md)
 - [`forget` in a pod forgot the node, and then failed](bugs/forget-fails-in-a-pod.md)
+- [A former voter blocked a rebuild](bugs/former-voter-blocks-a-rebuild.md)
 - [A full live feed blocked moves and `status`](bugs/full-feed-blocks-status-and-moves.md)
 - [A wrong load that filled a shard node could not be reverted](bugs/full-node-cannot-be-reverted.md)
 - [A shard disk that had filled stayed full](bugs/full-shard-disk-stays-full.md)
 - [Three giant households make a plan for 600 customers get 413](bugs/giants-make-a-small-plan-loop.md)
+- [The guard against shrinking counted rows of erased households](bugs/guard-counts-erased-rows.md)
 - [The guard against shrinking counted rows that expiry drops](bugs/guard-counts-rows-that-expire.md)
 - [A commit's guard missed pairs that were saved just before it](bugs/guard-misses-pairs-just-before-a-commit.md)
 - [Half of the shard nodes were emptied for lag](bugs/half-the-nodes-emptied-for-lag.md)
@@ -341,6 +348,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Three exports that showed they were incomplete replaced a segment](bugs/incomplete-exports-replace-segments.md)
 - [`init` waited for a forgotten voter, and not for a missing one](bugs/init-waits-for-the-wrong-voters.md)
 - [The Kafka consumer never committed a backfill, and stopped at empty households](bugs/kafka-backfill-never-commits.md)
+- [The Kafka consumer stopped for a second Kafka, and for an aborted change](bugs/kafka-consumer-stops-for-nothing.md)
 - [The Kafka consumer skipped messages after its topic was made again](bugs/kafka-offsets-outlive-their-messages.md)
 - [Keys with figures ran voters out of memory](bugs/keys-with-figures-fill-a-voter.md)
 - [One late Raft packet made the leader forget added voters](bugs/late-raft-notice-takes-voters-back.md)
@@ -352,16 +360,19 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Under lowest billing, plans took a segment's cost as fixed](bugs/lowest-billing-takes-costs-as-fixed.md)
 - [A mended replica lost the days that it had borrowed](bugs/mended-days-are-lost-at-a-purge.md)
 - [Some input is misread with no sign of it](bugs/misreadings-with-no-sign.md)
+- [Four more incomplete exports replaced their segments](bugs/more-incomplete-exports-replace-segments.md)
 - [A move whose target could not copy was never cancelled](bugs/move-that-cannot-copy-pins-the-log.md)
 - [A move to a third lagging node stuck](bugs/move-to-a-third-lagging-node-sticks.md)
 - [A new case of digests let erased households back in](bugs/new-case-undoes-an-erasure.md)
 - [A prefix's commit and a revert missed a segment that was first named just before them](bugs/new-segment-escapes-a-prefix.md)
+- [A sound node was blamed because its sources were down](bugs/node-blamed-for-absent-sources.md)
 - [Three nodes did not answer for 90 s after a voter's replacement](bugs/nodes-silent-after-a-voters-replacement.md)
 - [Offsets from UTC in files' names were ignored](bugs/offsets-in-file-names-ignored.md)
 - [An old backup under an absent mount turned the guard off](bugs/old-backup-passes-for-an-absent-mount.md)
 - [A copy of a voter's folder gave the secrets of issued tokens](bugs/old-folder-gives-token-secrets.md)
 - [One token's large requests got other tokens' small ones refused](bugs/one-token-takes-a-class-of-memory.md)
 - [Overlapping bands make a race take a round for each pick](bugs/overlapping-bands-take-a-round-a-pick.md)
+- [A test of an oversized body failed by chance](bugs/oversized-body-test-races-a-timeout.md)
 - [Parts that could not be unpacked were skipped, and notes loaded](bugs/packed-parts-skipped.md)
 - [The page planned a budget of 400,50 as 40,050](bugs/page-drops-a-decimal-comma.md)
 - [A shared link gave other picks under another token](bugs/page-link-depends-on-the-token.md)
@@ -404,6 +415,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A team's unmatched listed a prefix that its picks came from](bugs/teams-unmatched-names-a-matching-prefix.md)
 - [A token could hold up its own revocation](bugs/token-delays-its-revocation.md)
 - [Two Kafka consumers reordered a pair that came from two partitions](bugs/two-kafka-consumers-reorder-a-pair.md)
+- [Two nearly full disks stopped all adds, though other nodes had room](bugs/two-nearly-full-disks-stop-all-adds.md)
 - [`load --op-column` reordered a pair whose UUID came in two cases](bugs/two-spellings-race-in-two-lanes.md)
 - [Two values in one cell loaded as one ID](bugs/two-values-in-one-cell.md)
 - [A group was lost when every copy had damage in its index, its tables or an open load](bugs/unshared-files-lose-a-group.md)

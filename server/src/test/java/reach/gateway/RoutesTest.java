@@ -170,7 +170,10 @@ class RoutesTest extends WithGateway {
   @Test
   void anOversizedBodyIsRefusedBeforeItArrives() throws IOException {
     try (Socket socket = server.unfinished("/v1/plans", Limits.QUERY_BYTES + 1, "")) {
-      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+      char first = (char) socket.getInputStream().read();
+      // Once it has answered, the gateway waits a minute for the rest of the body.
+      socket.shutdownOutput();
+      assertThat(first + new String(socket.getInputStream().readAllBytes(), UTF_8))
           .startsWith("HTTP/1.1 413")
           .contains("67,108,864 bytes");
     }
