@@ -371,6 +371,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [An old backup under an absent mount turned the guard off](bugs/old-backup-passes-for-an-absent-mount.md)
 - [A copy of a voter's folder gave the secrets of issued tokens](bugs/old-folder-gives-token-secrets.md)
 - [One token's large requests got other tokens' small ones refused](bugs/one-token-takes-a-class-of-memory.md)
+- [A test of an outage failed by chance](bugs/outage-test-matches-a-new-message.md)
 - [Overlapping bands make a race take a round for each pick](bugs/overlapping-bands-take-a-round-a-pick.md)
 - [A test of an oversized body failed by chance](bugs/oversized-body-test-races-a-timeout.md)
 - [Parts that could not be unpacked were skipped, and notes loaded](bugs/packed-parts-skipped.md)

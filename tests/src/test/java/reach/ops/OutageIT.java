@@ -32,7 +32,9 @@ class OutageIT extends WithCluster {
       await()
           .atMost(Duration.ofSeconds(30))
           .untilAsserted(
-              () -> assertThat(get(node, "/readyz").body()).contains("the catalog's leader"));
+              () ->
+                  assertThat(get(node, "/readyz").body())
+                      .contains("has not heard from the catalog's leader"));
       assertThat(get(node, "/readyz").statusCode()).isEqualTo(503);
       assertThat(get(node, "/metrics", metrics).body()).contains("reach_cluster_silent_nodes 3.0");
     }
