@@ -19,6 +19,7 @@ import reach.solver.Queries;
 ///
 /// @param unready why the node is not ready, for `/readyz`; it must not block
 /// @param obstacle why the node cannot serve until an operator steps in; it must not block
+/// @param catalogWaits for whom voters that have no leader wait; it must not block
 /// @param history the id of the history that the node follows, once known; it must not block
 public record Backend(
     Queries queries,
@@ -31,6 +32,7 @@ public record Backend(
     ManifestClient manifest,
     Supplier<Optional<String>> unready,
     Supplier<Optional<String>> obstacle,
+    Supplier<Optional<String>> catalogWaits,
     Supplier<Optional<String>> history) {
 
   /// As [reach.backup.Coordinator#poll].

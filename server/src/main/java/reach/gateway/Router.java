@@ -105,7 +105,7 @@ final class Router {
             if (refusal.reason().retryable()) {
               lostQuorum.get().ifPresent(Router::unavailable);
             }
-            throw refusal;
+            throw namingAwaitedNodes(refusal);
           }
           sample.stop(wait);
         };
@@ -135,6 +135,15 @@ final class Router {
   /// A node that an operator must repair may be shut out by the voters, which is then the cause.
   private Optional<String> lostQuorum() {
     return backend.manifest().lostQuorum().map(cause -> backend.obstacle().get().orElse(cause));
+  }
+
+  private Refusal namingAwaitedNodes(Refusal refusal) {
+    return backend
+        .catalogWaits()
+        .get()
+        .filter(_ -> refusal.reason() == Reason.UNAVAILABLE)
+        .map(cause -> new Refusal(Reason.UNAVAILABLE, "%s (%s)".formatted(refusal.detail(), cause)))
+        .orElse(refusal);
   }
 
   private static void unavailable(String cause) {

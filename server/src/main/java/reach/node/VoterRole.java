@@ -1,5 +1,7 @@
 package reach.node;
 
+import reach.catalog.recovery.history.CommitMarkQuery;
+import reach.catalog.recovery.history.GoneNodes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.core.instrument.Gauge;
@@ -105,6 +107,14 @@ final class VoterRole implements AutoCloseable {
     ManifestMachine machine = new ManifestMachine(config);
     var forks = new PendingForks(anyIncarnation);
     var losses = new LossRecorder(anyIncarnation, machine);
+    GoneNodes gone = tracker.readGoneNodes();
+    parts.own(new Loop(anyIncarnation.scheduler(), "gone-nodes")).start(gone::dropReturned);
+    CommitMarkQuery marks = tracker.markReader(() -> machine.layout().view(), gone);
+    Runnable beforeLoss =
+        () -> {
+          forks.endHistory();
+          marks.giveUpSilent(forks.list());
+        };
     Voter voter =
         parts.own(
             new Voter(
@@ -112,8 +122,8 @@ final class VoterRole implements AutoCloseable {
                 anyIncarnation.voters(),
                 machine,
                 anyIncarnation.transport(),
-                losses.watching(tracker.markReader(() -> machine.layout().view())),
-                forks::endHistory,
+                losses.watching(marks),
+                beforeLoss,
                 VoterSettings.DEFAULT));
     var coordinator =
         parts.own(

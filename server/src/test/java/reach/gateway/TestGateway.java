@@ -222,6 +222,7 @@ final class TestGateway implements AutoCloseable, Queries {
             manifest,
             () -> ready.get() ? Optional.empty() : Optional.of("catching up"),
             () -> obstacle,
+            Optional::empty,
             () -> history);
     gateway = new Gateway(config, backend, meters, queues);
   }

@@ -158,21 +158,4 @@ class HistoryIT extends WithCluster {
     assertThat(count("kept")).isEqualTo(2);
     assertThatThrownBy(() -> count("lost")).hasMessageContaining("no pair");
   }
-
-  /// Each waiting voter may begin a history. They are done when every node has heard of the same.
-  private boolean forksAreSettled() throws IOException {
-    var disk = new SystemDisk();
-    var newest = new HashSet<String>();
-    for (int node = 0; node < 3; node++) {
-      List<String> marks = disk.list(marks(node));
-      if (Files.exists(data(node).resolve("catalog/accept-loss"))
-          || marks.stream().anyMatch(mark -> mark.startsWith("fork"))) {
-        return false;
-      }
-      List<String> histories =
-          marks.stream().filter(mark -> mark.matches("(follows|next)-.*")).toList();
-      newest.add(histories.isEmpty() ? "" : histories.getLast().split("-", -1)[1]);
-    }
-    return newest.size() == 1;
-  }
 }

@@ -1,5 +1,7 @@
 package reach.ops;
 
+import java.util.HashSet;
+import reach.runtime.SystemDisk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -77,6 +79,23 @@ abstract class WithCluster {
   void acceptLoss(int voter) throws IOException {
     Files.createFile(
         Files.createDirectories(data(voter).resolve("catalog")).resolve("accept-loss"));
+  }
+
+  /// Each waiting voter may begin a history. They are done when every node has heard of the same.
+  boolean forksAreSettled() throws IOException {
+    var disk = new SystemDisk();
+    var newest = new HashSet<String>();
+    for (int node = 0; node < 3; node++) {
+      List<String> marks = disk.list(marks(node));
+      if (Files.exists(data(node).resolve("catalog/accept-loss"))
+          || marks.stream().anyMatch(mark -> mark.startsWith("fork"))) {
+        return false;
+      }
+      List<String> histories =
+          marks.stream().filter(mark -> mark.matches("(follows|next)-.*")).toList();
+      newest.add(histories.isEmpty() ? "" : histories.getLast().split("-", -1)[1]);
+    }
+    return newest.size() == 1;
   }
 
   void awaitRefusal(int node, String cause) throws Exception {

@@ -1,5 +1,6 @@
 package reach.catalog.recovery;
 
+import java.util.Set;
 import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
@@ -19,7 +20,9 @@ import reach.cluster.Role;
 
 /// Voters and one or two other nodes that all start at once, each on a disk from some moment of the
 /// cluster's life. It complements [RecoveryModel], in which all disks are of one line.
-record DiskMix(List<Disk> voters, List<Disk> outsiders) {
+///
+/// @param gone the nodes that were silent when a loss was accepted
+record DiskMix(List<Disk> voters, List<Disk> outsiders, Set<String> gone) {
   private static final LogPosition BATCH = entry(5, 60);
 
   /// Later than every era on any disk, so that it stands for the one that the voters draw.
@@ -84,7 +87,7 @@ record DiskMix(List<Disk> voters, List<Disk> outsiders) {
   }
 
   DiskMix(List<Disk> voters, Disk... outsiders) {
-    this(voters, List.of(outsiders));
+    this(voters, List.of(outsiders), Set.of());
   }
 
   /// The first voter on an odd disk, and the others on their latest.
@@ -191,7 +194,7 @@ record DiskMix(List<Disk> voters, List<Disk> outsiders) {
         witnesses.add(disk.witness("n" + node, node < voters.size()));
       }
     }
-    return new Summary(witnesses, FLOOR, AwaitedNodes.among(members(), silent), silent);
+    return new Summary(witnesses, FLOOR, AwaitedNodes.among(members(), silent, gone), silent);
   }
 
   private IntStream present() {

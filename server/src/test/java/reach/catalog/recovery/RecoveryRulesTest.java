@@ -1,5 +1,6 @@
 package reach.catalog.recovery;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.catalog.recovery.VoterReport.DiskState.BLANK;
 import static reach.catalog.recovery.VoterReport.DiskState.CURRENT;
@@ -327,12 +328,12 @@ final class RecoveryRulesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an accepted loss waives the wait for one era only",
-      withExceptions = AssertionError.class)
   void votersThatHaveAcceptedALossDoNotAwaitTheGoneNodeAgain() {
-    assertThat(new DiskMix(Collections.nCopies(5, Disk.FORKED_LATER), Disk.AWAY).verdicts())
-        .doesNotHaveAnyElementsOfTypes(RecoveryRules.Await.class);
+    List<Disk> voters = Collections.nCopies(5, Disk.FORKED_LATER);
+    assertThat(new DiskMix(voters, List.of(Disk.AWAY), Set.of("n5")).verdicts())
+        .hasOnlyElementsOfType(Join.class);
+    assertThat(new DiskMix(voters, List.of(Disk.AWAY, Disk.AWAY), Set.of("n5")).verdicts())
+        .containsOnly(new RecoveryRules.Await(List.of("n6")));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package reach.catalog.recovery.history;
 
+import java.util.Set;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,9 @@ import reach.runtime.Timing;
 /// mark. The other nodes get a few seconds to answer, since they too may have outlasted the voters'
 /// disks. But marks on voters' machines may be old with them, so the nodes that keep marks and do
 /// not vote must not all be silent. And once a node that keeps marks has forgotten its own, or a
-/// voter's has gone back, every node must answer.
-final class CommitMarkQuery implements CommitMarks {
+/// voter's has gone back, every node must answer. The [GoneNodes] are done without, except in that
+/// last case, where the list of them may be as old as the disk.
+public final class CommitMarkQuery implements CommitMarks {
   /// A [Request] in, a [Reply] out. Answered by every node, whatever its incarnation.
   static final String METHOD = "history.read-mark";
 
@@ -40,6 +42,7 @@ final class CommitMarkQuery implements CommitMarks {
   private final Broadcast broadcast;
   private final Supplier<Membership> known;
   private final Supplier<Witness> own;
+  private final GoneNodes gone;
   private final Map<String, Reply> answers = new TreeMap<>();
   private Membership membership = Membership.FOUNDERS;
   private long term;
@@ -49,11 +52,12 @@ final class CommitMarkQuery implements CommitMarks {
   private Deadline fresh;
 
   /// @param known this node's own membership
-  CommitMarkQuery(Host host, Supplier<Membership> known, Supplier<Witness> own) {
+  CommitMarkQuery(Host host, Supplier<Membership> known, Supplier<Witness> own, GoneNodes gone) {
     this.host = host;
     broadcast = new Broadcast(host);
     this.known = known;
     this.own = own;
+    this.gone = gone;
     fresh = host.scheduler().after(Duration.ZERO);
   }
 
@@ -89,6 +93,11 @@ final class CommitMarkQuery implements CommitMarks {
         silent().stream().map(Member::name).toList());
   }
 
+  /// Has the eras of these new histories do without the nodes that are silent now.
+  public void giveUpSilent(List<String> histories) {
+    gone.announce(histories, silent().stream().map(Member::name).toList());
+  }
+
   private void ask(List<Member> nodes) {
     broadcast.call(nodes, METHOD, _ -> new Request(term), Reply.class).forEach(this::record);
   }
@@ -112,18 +121,21 @@ final class CommitMarkQuery implements CommitMarks {
 
   private List<Member> awaited() {
     List<Member> silent = silent();
-    List<Member> outside = CommitMarkService.outsideKeepers(members());
-    if (Stream.concat(members().stream().filter(node -> node.has(Role.LOG)), outside.stream())
-            .anyMatch(this::hasForgotten)
-        || host.voters().all().stream().anyMatch(this::hasGoneBack)) {
+    if (host.voters().all().stream().anyMatch(this::hasGoneBack)) {
       return silent;
     }
-    List<Member> needed = indispensable(members(), silent, host.voters().all());
+    Set<String> excused = gone.from(own());
+    List<Member> outside = CommitMarkService.outsideKeepers(members());
+    if (Stream.concat(members().stream().filter(node -> node.has(Role.LOG)), outside.stream())
+            .anyMatch(this::hasForgotten)) {
+      return without(excused, silent);
+    }
+    List<Member> needed = indispensable(members(), silent, host.voters().all(), excused);
     if (!needed.isEmpty()) {
       return needed;
     }
     // The recovery protocol has already waited for the voters.
-    List<Member> late = silent.stream().filter(node -> !node.has(Role.CATALOG)).toList();
+    List<Member> late = without(excused, silent).stream().filter(node -> !node.has(Role.CATALOG)).toList();
     boolean outsider = members().stream().anyMatch(this::hasAnsweredFromOutside);
     Duration wait = outsider ? Timing.WAIT_FOR_ALL : WAIT_FOR_ANY_OUTSIDER;
     var until = new Deadline(host.scheduler().clock(), begunNanos + wait.toNanos());
@@ -135,18 +147,24 @@ final class CommitMarkQuery implements CommitMarks {
   }
 
   /// The silent nodes that may hold every copy of a mark that can be relied on.
+  ///
+  /// @param gone those that hold none
   static List<Member> indispensable(
-      List<Member> members, List<Member> silent, List<Member> voters) {
+      List<Member> members, List<Member> silent, List<Member> voters, Set<String> gone) {
     List<Member> logs = members.stream().filter(node -> node.has(Role.LOG)).toList();
-    List<Member> silentLogs = logs.stream().filter(silent::contains).toList();
+    List<Member> silentLogs = without(gone, logs).stream().filter(silent::contains).toList();
     // A lone voter's own mark is on the very disk that is in doubt.
     boolean own = voters.size() == 1 && logs.containsAll(voters);
     int copies = Math.min(Layout.COPIES, logs.size()) - (own ? 1 : 0);
     if (!silentLogs.isEmpty() && silentLogs.size() >= copies) {
       return silentLogs;
     }
-    List<Member> outside = CommitMarkService.reliedOn(members, voters);
+    List<Member> outside = without(gone, CommitMarkService.reliedOn(members, voters));
     return silent.containsAll(outside) ? outside : List.of();
+  }
+
+  private static List<Member> without(Set<String> names, List<Member> nodes) {
+    return nodes.stream().filter(node -> !names.contains(node.name())).toList();
   }
 
   private List<Member> silent() {

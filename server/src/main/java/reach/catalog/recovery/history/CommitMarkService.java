@@ -89,6 +89,14 @@ final class CommitMarkService implements AutoCloseable {
     return marks;
   }
 
+  /// For a node that moves on after an accepted loss. That also settles any doubt from before it.
+  void giveUpMark() {
+    marks.forget();
+    if (outside.precedesThePromiseOf(marks.mark())) {
+      marks.trust();
+    }
+  }
+
   Membership membership() {
     return membership;
   }

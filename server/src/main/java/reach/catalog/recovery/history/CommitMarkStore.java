@@ -51,6 +51,11 @@ final class CommitMarkStore {
     mayBeOld = true;
   }
 
+  /// Takes back [#doubt].
+  void trust() {
+    mayBeOld = false;
+  }
+
   /// Whether the mark came from the spare file or is in [#doubt], and no catalog has been followed
   /// since.
   boolean mayBeOld() {

@@ -15,6 +15,7 @@ import reach.runtime.Host;
 ///     next-ID-SNAPSHOT  the history that replaced it, and the last snapshot that they share
 ///     ended-ID          a history that an accepted loss has ended
 ///     fork-ID           on a voter: the catalog must move on to this history before it serves
+///     gone-ID-NODE      on a voter: this history began without the node; see [GoneNodes]
 ///     mark-TERM-INDEX   on a voter: some node has seen this commit; see [LossRecorder]
 ///     split-ID          the catalog went on in two ways within this history
 ///     level-N           the cluster has reached this [reach.wire.FormatLevel]

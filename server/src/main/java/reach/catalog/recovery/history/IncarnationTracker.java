@@ -42,6 +42,9 @@ public final class IncarnationTracker implements AutoCloseable {
   /// As [#FOLLOWED], and has the node poll the leader now.
   static final String WAKE = "history.wake";
 
+  /// Begins the refusal of a voter that waits for other nodes.
+  static final String A_VOTER_WAITS = "A voter waits: ";
+
   private static final Logger LOG = LoggerFactory.getLogger(IncarnationTracker.class);
   private static final int SETTLED_MILLIS_PER_NODE = 50;
   private static final int TROUBLED_MILLIS_PER_NODE = 10;
@@ -89,6 +92,7 @@ public final class IncarnationTracker implements AutoCloseable {
   private volatile Optional<String> obstacle = Optional.empty();
   private volatile Optional<String> voterObstacle = Optional.empty();
   private volatile Optional<String> voterWaits = Optional.empty();
+  private volatile Optional<String> catalogWaits = Optional.empty();
 
   private IncarnationTracker(Host host, IncarnationTransport network) throws IOException {
     this.network = network;
@@ -165,9 +169,14 @@ public final class IncarnationTracker implements AutoCloseable {
   /// Reads every node's commit mark, for this node's voter.
   ///
   /// @param checkpointed the voter's own view, which stands in for a lost or damaged membership
-  public CommitMarks markReader(Supplier<View> checkpointed) {
+  public CommitMarkQuery markReader(Supplier<View> checkpointed, GoneNodes gone) {
     return new CommitMarkQuery(
-        host, () -> membership().union(Membership.of(checkpointed.get())), this::witness);
+        host, () -> membership().union(Membership.of(checkpointed.get())), this::witness, gone);
+  }
+
+  /// For this node's voter. Call this once.
+  public GoneNodes readGoneNodes() throws IOException {
+    return new GoneNodes(host, this::membership);
   }
 
   /// Every node that this one knows to have joined, from any source.
@@ -205,6 +214,11 @@ public final class IncarnationTracker implements AutoCloseable {
   /// For whom this node's voter waits, if it has been waiting for a while.
   public Optional<String> voterWaits() {
     return voterWaits;
+  }
+
+  /// For whom the voters wait, if that leaves them without a leader. Never blocks.
+  public Optional<String> catalogWaits() {
+    return catalogWaits;
   }
 
   /// What the node's roles must call and serve through.
@@ -245,7 +259,7 @@ public final class IncarnationTracker implements AutoCloseable {
       int dash = flag.indexOf('-');
       long newest = stored.find();
       if (newest <= Long.parseLong(flag.substring(dash + 1))) {
-        marks.forget();
+        service.giveUpMark();
         for (String over : follows.list()) {
           if (!flag.startsWith(over)) {
             ended.add(over);
@@ -270,6 +284,7 @@ public final class IncarnationTracker implements AutoCloseable {
             excluded ? new DivergenceDetector.Claim(host.name(), mark.seen()) : null);
     try {
       Reply reply = Versioned.read(voters.ask(Versioned.write(request)), Reply.class);
+      catalogWaits = Optional.empty();
       excluded = !accept(reply, mark.seen());
       if (reply.history() == null) {
         introduceIfAdded();
@@ -283,6 +298,10 @@ public final class IncarnationTracker implements AutoCloseable {
       }
     } catch (Refusal noLeader) {
       LOG.debug("no answer from the leader: {}", noLeader.detail());
+      catalogWaits =
+          voterWaits
+              .map(A_VOTER_WAITS::concat)
+              .or(() -> Optional.of(noLeader.detail()).filter(text -> text.startsWith(A_VOTER_WAITS)));
       // The voters may be restarting on other disks, so what they last said no longer stands.
       report(Optional.empty());
       introduceIfAdded();

@@ -1,5 +1,6 @@
 package reach.catalog.recovery.history;
 
+import reach.catalog.Era;
 import java.io.IOException;
 import java.time.Duration;
 import reach.catalog.LogPosition;
@@ -25,6 +26,12 @@ final class OutsideMark {
   /// A blank mark says by itself whether it was lost, or given up on purpose.
   boolean isAheadOf(CommitMark own) {
     return !own.seen().equals(LogPosition.NONE) && !own.seen().atLeast(written.seen());
+  }
+
+  /// Whether the data folder has answered for a later era than any that this copy has seen. It went
+  /// back before that, if at all.
+  boolean precedesThePromiseOf(CommitMark own) {
+    return written.seen().era() < Era.of(own.promised());
   }
 
   /// Takes the mark that is on the data folder's disk, unless that is itself in doubt.

@@ -70,7 +70,7 @@ public final class PendingForks {
             .anyMatch(id -> owed.values().stream().allMatch(voter -> voter.ids().contains(id)));
   }
 
-  List<String> list() {
+  public List<String> list() {
     return List.copyOf(pending);
   }
 

@@ -1,5 +1,6 @@
 package reach.catalog.recovery.history;
 
+import java.util.Set;
 import java.util.List;
 import reach.cluster.Member;
 import reach.cluster.Role;
@@ -8,11 +9,11 @@ import reach.cluster.Role;
 public final class AwaitedNodes {
   private AwaitedNodes() {}
 
-  public static List<String> among(List<Member> members, List<String> silent) {
+  public static List<String> among(List<Member> members, List<String> silent, Set<String> gone) {
     return CommitMarkQuery.indispensable(
             members,
             members.stream().filter(node -> silent.contains(node.name())).toList(),
-            members.stream().filter(node -> node.has(Role.CATALOG)).toList())
+            members.stream().filter(node -> node.has(Role.CATALOG)).toList(), gone)
         .stream()
         .map(Member::name)
         .toList();

@@ -1,5 +1,7 @@
 package reach.catalog.recovery.history;
 
+import java.util.Map;
+import org.apache.commons.io.function.Uncheck;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -136,6 +138,46 @@ final class CommitMarkTest {
   }
 
   @Test
+  void anAcceptedLossSettlesOnlyADoubtFromBeforeIt() throws IOException {
+    Host host = host(nodes(1, 0, List.of()));
+    var added = new AddedNodes(host);
+    for (LogPosition outside : List.of(new LogPosition(3, 10), NEW_ERA.head())) {
+      new RecoveryFiles(FlagFiles.folder(host.config())).write(new CommitMark(ENTRY, NEXT_ERA));
+      new MembersFolder(host.config()).files().write(new CommitMark(outside, 0));
+      var service = new CommitMarkService(host, () -> Reports.BLANK, added);
+
+      service.giveUpMark();
+
+      assertThat(service.marks().mayBeOld()).isEqualTo(outside.equals(NEW_ERA.head()));
+    }
+  }
+
+  @Test
+  void aNodeIsGoneFromTheNewHistoryAloneAndOnlyUntilItAnswers() {
+    List<Member> nodes = nodes(1, 2, List.of(Role.LOG));
+    Host host =
+        Host.of(
+            host(nodes).config(), network.join(nodes.getFirst().rpc()), new SimpleMeterRegistry());
+    var forked = new Witness("n0", true, "fork", List.of("history"), ENTRY);
+    GoneNodes gone = gone(host);
+
+    gone.announce(List.of("fork"), List.of("n1", "n2"));
+    await().atMost(Duration.ofMinutes(1)).until(() -> gone.from(forked).size() == 2);
+    assertThat(gone.from(witness(nodes.getFirst(), ENTRY))).isEmpty();
+
+    byte[] followed = Versioned.write(new IncarnationTracker.Followed("history"));
+    network.join(nodes.getLast().rpc()).serve(IncarnationTracker.FOLLOWED, (_, _) -> followed);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              var _ = gone.dropReturned();
+              assertThat(gone.from(forked)).containsExactly("n1");
+            });
+    assertThat(gone(host(nodes)).from(forked)).as("after a restart").containsExactly("n1");
+  }
+
+  @Test
   void aNodeFollowsOnlyACatalogThatHoldsAllItHasSeen() {
     CommitMarkStore ahead = marks(0);
     ahead.see(new LogPosition(3, 10));
@@ -188,7 +230,7 @@ final class CommitMarkTest {
   void aQueryFindsTheNodesThatJoinedAndDoesNotAwaitThoseThatWereDrained() {
     Member joined = new Member("n9", members.getFirst().roles(), "rack9", "localhost", 99);
     var membership = new Membership(List.of(joined), List.of("n3", "n4", "n5"));
-    var query = new CommitMarkQuery(host(0), () -> Membership.FOUNDERS, () -> Reports.BLANK);
+    var query = query(host(0), Membership.FOUNDERS);
     answer(members.get(1), LogPosition.NONE, Membership.FOUNDERS);
     assertThat(query.read(NEXT_ERA).awaited()).containsExactly("n0", "n2", "n3", "n4", "n5");
 
@@ -206,7 +248,7 @@ final class CommitMarkTest {
     var drained = new Membership(List.of(), List.of("n5"), 7L);
     answer(members.get(5), ENTRY, new Membership(List.of(), List.of(), 8L));
 
-    var query = new CommitMarkQuery(host(0), () -> drained, () -> Reports.BLANK);
+    var query = query(host(0), drained);
 
     assertThat(query.read(NEXT_ERA).witnesses()).contains(witness(members.get(5), ENTRY));
   }
@@ -226,9 +268,9 @@ final class CommitMarkTest {
   @Test
   void aQueryAwaitsOneOfTwoNodesThatDoNotVoteHoweverLong() {
     List<Member> nodes = nodes(3, 2, List.of(Role.SHARD));
-    assertThat(CommitMarkQuery.indispensable(nodes, nodes.subList(3, 5), nodes.subList(0, 3)))
+    assertThat(CommitMarkQuery.indispensable(nodes, nodes.subList(3, 5), nodes.subList(0, 3), Set.of()))
         .isEqualTo(nodes.subList(3, 5));
-    assertThat(CommitMarkQuery.indispensable(nodes, nodes.subList(4, 5), nodes.subList(0, 3)))
+    assertThat(CommitMarkQuery.indispensable(nodes, nodes.subList(4, 5), nodes.subList(0, 3), Set.of()))
         .isEmpty();
   }
 
@@ -260,7 +302,7 @@ final class CommitMarkTest {
   @Test
   void aQueryAwaitsNodesWhoseDrainWasUndoneWhateverAnOlderMembershipSays() {
     var drained = new Membership(List.of(), List.of("n3", "n4", "n5"), 7L);
-    var query = new CommitMarkQuery(host(0), () -> drained, () -> Reports.BLANK);
+    var query = query(host(0), drained);
     answer(members.get(0), LogPosition.NONE, drained);
     answer(members.get(1), LogPosition.NONE, new Membership(List.of(), List.of(), 10L));
     answer(members.get(2), LogPosition.NONE, new Membership(List.of(), List.of("n3")));
@@ -331,7 +373,15 @@ final class CommitMarkTest {
   }
 
   private CommitMarkQuery query(List<Member> nodes) {
-    return new CommitMarkQuery(host(nodes), () -> Membership.FOUNDERS, () -> Reports.BLANK);
+    return query(host(nodes), Membership.FOUNDERS);
+  }
+
+  private static CommitMarkQuery query(Host host, Membership known) {
+    return new CommitMarkQuery(host, () -> known, () -> Reports.BLANK, gone(host));
+  }
+
+  private static GoneNodes gone(Host host) {
+    return Uncheck.get(() -> new GoneNodes(host, () -> Membership.FOUNDERS));
   }
 
   private Host host(List<Member> nodes) {
