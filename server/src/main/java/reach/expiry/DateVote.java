@@ -54,7 +54,8 @@ public final class DateVote {
 
   static Reading count(Host host) {
     Deadline deadline = host.scheduler().after(Timing.BRIEF_TIMEOUT);
-    List<Member> voters = host.voters().all();
+    // One that is joining may not run yet, and has no say until it does.
+    List<Member> voters = host.voters().get().seated();
     Map<String, Reading> votes = new ConcurrentSkipListMap<>();
     var agreed = new CompletableFuture<Reading>();
     List<CompletableFuture<?>> calls = new ArrayList<>();

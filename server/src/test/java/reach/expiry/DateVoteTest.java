@@ -1,5 +1,6 @@
 package reach.expiry;
 
+import reach.cluster.VoterSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,8 +41,21 @@ class DateVoteTest {
     assertThat(vote(NOON, Instant.parse("2027-01-10T23:59:59.750Z")).millisLeft()).isEqualTo(250);
   }
 
-  /// Asks the first of three voters. Those without a clock are down.
+  @Test
+  void aJoiningVoterThatIsDownIsNoSecondFailure() {
+    Host first = start(NOON, NOON);
+    var joining = new Member("n3", List.of(Role.values()), "n3", "127.0.0.1", 30);
+    first.voters().set(new VoterSet(1, first.voters().all(), joining, "n2"));
+
+    assertThat(DateVote.count(first).day()).isEqualTo(Days.at(NOON));
+  }
+
   private static DateVote.Reading vote(Instant... clocks) {
+    return DateVote.count(start(clocks));
+  }
+
+  /// The first of three voters. Those without a clock are down.
+  private static Host start(Instant... clocks) {
     List<Member> voters =
         IntStream.range(0, 3)
             .mapToObj(
@@ -58,6 +72,6 @@ class DateVoteTest {
       hosts.add(Host.of(config, network.join(self.rpc()), new SimpleMeterRegistry()));
       DateVote.serve(hosts.getLast(), () -> clock);
     }
-    return DateVote.count(hosts.getFirst());
+    return hosts.getFirst();
   }
 }
