@@ -1,5 +1,6 @@
 package reach.manifest.machine;
 
+import reach.wire.FormatLevel;
 import static java.util.function.Predicate.not;
 import static reach.base.Checks.require;
 
@@ -106,7 +107,18 @@ public final class ViewChanges {
     if (!layout.isDraining(node)) {
       throw notDrained(node);
     }
+    if (layout.view().level() >= FormatLevel.SECOND) {
+      requireAnotherGateway(layout, node);
+    }
     return layout.view().withForgotten(plus(layout.view().forgotten(), node));
+  }
+
+  /// Refuses to forget the last gateway. Below format level 8, only the sender checks this.
+  public static void requireAnotherGateway(Layout layout, String node) {
+    var gateways = layout.members().stream().filter(each -> each.has(Role.GATEWAY));
+    if (gateways.map(Member::name).toList().equals(List.of(node))) {
+      throw new Refusal(Reason.CONFLICT, node + " is the last gateway; add another first");
+    }
   }
 
   public static Refusal notDrained(String node) {

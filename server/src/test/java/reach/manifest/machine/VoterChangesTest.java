@@ -106,6 +106,18 @@ class VoterChangesTest {
   }
 
   @Test
+  void theLastGatewayIsNotForgotten() {
+    apply(new Command.Found("first"));
+    for (String node : List.of("g0", "g1")) {
+      apply(new Command.Boot(new Member(node, List.of(Role.GATEWAY), node, node, 1), null));
+      apply(new Command.Drain(node));
+    }
+
+    assertThat(apply(new Command.Forget("g0")).refused()).isNull();
+    assertThat(apply(new Command.Forget("g1")).detail()).contains("is the last gateway");
+  }
+
+  @Test
   void anAcceptedLossOutranksTheSetsThatWereLost() {
     apply(new Command.Fork("next", 6L));
     assertThat(machine.layout().voters().version()).isGreaterThan(6);
