@@ -1,5 +1,9 @@
 package reach.solver;
 
+import java.util.function.Consumer;
+import java.util.List;
+import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -24,10 +28,18 @@ final class Forwarder<Q, A> {
   static final class OtherSolver extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    private final int solver;
+
     OtherSolver(long snapshot, int solver) {
       super(
           "snapshot %d needs solver version %d, which no running gateway has"
               .formatted(snapshot, solver));
+      this.solver = solver;
+    }
+
+    /// No earlier build runs once the format level is this one's.
+    private boolean mayRunSomewhere() {
+      return solver > SketchSpec.SOLVER_VERSION || FormatLevel.current() < FormatLevel.NEWEST;
     }
   }
 
@@ -97,7 +109,7 @@ final class Forwarder<Q, A> {
     // The answer will carry the cluster's name, which must be as current as for a local one.
     routes.manifest.head(deadline);
     try {
-      return askOthers(ASKED_WHILE_STARTING, request, token, deadline);
+      return askOthers(ASKED_WHILE_STARTING, request, token, deadline, _ -> {});
     } catch (Refusal _) {
       return Optional.empty();
     }
@@ -116,21 +128,35 @@ final class Forwarder<Q, A> {
       try {
         return local.answer(request, arrival, deadline);
       } catch (OtherSolver lacking) {
-        Optional<A> answer = askOthers(Integer.MAX_VALUE, request, token, deadline);
+        List<Member> silent = new ArrayList<>();
+        Optional<A> answer = askOthers(Integer.MAX_VALUE, request, token, deadline, silent::add);
         if (answer.isPresent()) {
           return answer.get();
         }
         deadline.check("another gateway: " + lacking.getMessage());
         if (when.snapshot() != null) {
-          throw new Refusal(Reason.SNAPSHOT_EXPIRED, String.valueOf(lacking.getMessage()));
+          throw refusalOfPin(lacking, silent);
         }
         routes.scheduler().pause(Timing.URGENT_PERIOD);
       }
     }
   }
 
+  /// A pin is gone only if no gateway that may come back can have its solver.
+  private Refusal refusalOfPin(OtherSolver lacking, List<Member> silent) {
+    var undrained = routes.manifest.gateways().stream().map(Member::name).toList();
+    var awaited = silent.stream().map(Member::name).filter(undrained::contains).sorted().toList();
+    return awaited.isEmpty() || !lacking.mayRunSomewhere()
+        ? new Refusal(Reason.SNAPSHOT_EXPIRED, String.valueOf(lacking.getMessage()))
+        : new Refusal(
+            Reason.UNAVAILABLE,
+            "%s, but %s did not answer".formatted(lacking.getMessage(), String.join(", ", awaited)));
+  }
+
   /// Asks them in a random order, which spreads the work.
-  private Optional<A> askOthers(int most, Q request, String token, Deadline deadline) {
+  ///
+  /// @param silent is told of each that does not answer
+  private Optional<A> askOthers(int most, Q request, String token, Deadline deadline, Consumer<Member> silent) {
     byte[] message = messageOf(request, token);
     var others = new ArrayList<>(routes.manifest.allGateways());
     others.removeIf(gateway -> gateway.name().equals(routes.self));
@@ -139,7 +165,7 @@ final class Forwarder<Q, A> {
       if (deadline.passed()) {
         break;
       }
-      Optional<A> answer = ask(gateway, message, deadline);
+      Optional<A> answer = ask(gateway, message, deadline, silent);
       if (answer.isPresent()) {
         return answer;
       }
@@ -151,10 +177,14 @@ final class Forwarder<Q, A> {
     return Versioned.write(new Forwarded(Json.MAPPER.writeValueAsString(request), token));
   }
 
-  private Optional<A> ask(Member gateway, byte[] message, Deadline deadline) {
+  private Optional<A> ask(Member gateway, byte[] message, Deadline deadline, Consumer<Member> silent) {
     var call = routes.transport.call(gateway.rpc(), method, message, deadline);
     try {
-      byte[] reply = awaitWhileAlive(call, gateway);
+      if (!endsWhileAlive(call, gateway)) {
+        silent.accept(gateway);
+        return Optional.empty();
+      }
+      byte[] reply = Refusals.await(call);
       if (reply.length == 0) {
         return Optional.empty();
       }
@@ -168,18 +198,16 @@ final class Forwarder<Q, A> {
     }
   }
 
-  /// A query may rightly take long, so only a ping tells that its gateway has stopped. The reply is
-  /// then empty, as it is if the node does not serve.
-  private byte[] awaitWhileAlive(CompletableFuture<byte[]> call, Member gateway) {
+  /// A query may rightly take long, so only a ping tells that its gateway has stopped. A node that
+  /// does not serve yet counts as stopped.
+  private boolean endsWhileAlive(CompletableFuture<byte[]> call, Member gateway) {
     while (!Refusals.endsWithin(call, Timing.URGENT_PERIOD)) {
       if (!answersPing(gateway)) {
-        return new byte[0];
+        return false;
       }
     }
-    boolean absent =
-        call.isCompletedExceptionally()
-            && Refusals.of(call.exceptionNow()).reason() == Reason.UNAVAILABLE;
-    return absent ? new byte[0] : Refusals.await(call);
+    return !call.isCompletedExceptionally()
+        || Refusals.of(call.exceptionNow()).reason() != Reason.UNAVAILABLE;
   }
 
   private boolean answersPing(Member gateway) {

@@ -15,9 +15,6 @@ import reach.base.Refusal;
 
 class ForwarderTest {
   @Test
-  @ExpectedToFail(
-      value = "a silent gateway is taken for one that lacks the solver",
-      withExceptions = AssertionFailedError.class)
   void aPinIsNotCalledGoneWhileTheGatewayWithItsSolverIsPaused() {
     try (var cluster = new GrowingCluster(2, 0)) {
       var forwarder =

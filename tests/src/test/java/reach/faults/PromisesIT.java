@@ -232,7 +232,7 @@ class PromisesIT {
   void noticesIgnoredTimeout() {
     Call late = new Call(Kind.HASTY, "", 0, 5_000_000, -1, null, Reply.problem(503, "planted"));
     Verdict verdict = new Verdict();
-    Waits.check(List.of(late), List.of(), verdict);
+    Waits.check(List.of(late), List.of(), _ -> false, verdict);
     assertThat(verdict.broken()).containsExactly(Promise.SHORT_WAIT);
   }
 

@@ -61,14 +61,21 @@ final class SnapshotOrder {
                         && pinned <= newestByTime.floorEntry(roll.end()).getValue());
   }
 
+  /// Whether a pin was refused for want of a solver that may indeed have been out of reach.
+  boolean findsNoSolver(Call call) {
+    Long pinned = call.question() == null ? null : call.question().snapshot();
+    Reply reply = call.reply();
+    return (reply.status() == 410 || reply.status() == 503)
+        && pinned != null
+        && String.valueOf(reply.body().detail()).contains("solver version")
+        && (retired(pinned, call.end()) || mayLackItsSolver(call, pinned));
+  }
+
   void check(Call call, Verdict verdict) {
     Question question = call.question();
     Long pinned = question == null ? null : question.snapshot();
     Reply reply = call.reply();
-    if (reply.status() == 410
-        && pinned != null
-        && (retired(pinned, call.end()) || mayLackItsSolver(call, pinned))
-        && String.valueOf(reply.body().detail()).contains("solver version")) {
+    if (reply.status() == 410 && findsNoSolver(call)) {
       return;
     }
     // The workload names only snapshots that it was told of, and pins them for under an hour.

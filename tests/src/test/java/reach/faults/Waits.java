@@ -1,5 +1,6 @@
 package reach.faults;
 
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,7 +18,8 @@ final class Waits {
 
   private Waits() {}
 
-  static void check(List<Call> all, List<Fault> faults, Verdict verdict) {
+  /// @param excused the calls that nobody could have answered. Their waits still count.
+  static void check(List<Call> all, List<Fault> faults, Predicate<Call> excused, Verdict verdict) {
     List<Call> calls =
         all.stream().filter(c -> c.kind() != Kind.HANG_UP && c.kind() != Kind.HASTY).toList();
     List<Call> calm =
@@ -31,7 +33,7 @@ final class Waits {
     checkTimeouts(all, faults, verdict);
     if (!faults.isEmpty()) {
       calm.stream()
-          .filter(call -> call.reply().refused())
+          .filter(call -> call.reply().refused() && !excused.test(call))
           .forEach(call -> verdict.broke(Promise.PROGRESS, "refused by a whole cluster", call));
     }
     for (Fault fault : faults) {
@@ -53,7 +55,7 @@ final class Waits {
                   longest / 1e6,
                   percentile(before, 1) / 1e6));
       if (fault.unnoticeable()) {
-        unanswered.forEach(call -> verdict.broke(Promise.NO_REFUSAL, fault.name(), call));
+        unanswered.stream().filter(excused.negate()).forEach(call -> verdict.broke(Promise.NO_REFUSAL, fault.name(), call));
         if (longest > usual + MAX_ADDED_MICROS) {
           Call slowest = during.stream().filter(c -> c.waitMicros() == longest).findFirst().get();
           verdict.broke(Promise.SHORT_WAIT, fault.name() + " took " + longest / 1e6, slowest);
