@@ -44,6 +44,7 @@ final class Idempotency {
 
   private final Exchange exchange;
   private final Backend backend;
+  private final TurnTaking turnTaking;
   private final @Nullable String name;
   private final @Nullable Fence fence;
   private final HashStream64 digest = Hashing.xxh3_64().hashStream();
@@ -55,6 +56,7 @@ final class Idempotency {
   Idempotency(Exchange exchange, Backend backend, String... parameters) {
     this.exchange = exchange;
     this.backend = backend;
+    turnTaking = new TurnTaking(backend.manifest(), exchange);
     Context context = exchange.context();
     List<String> given = Collections.list(context.req().getHeaders(Headers.IDEMPOTENCY_KEY));
     require(
@@ -165,7 +167,7 @@ final class Idempotency {
 
   /// Saves the change, unless its sender goes before it can be committed.
   Saved append(BlockParts parts, ChangeRequest request, Deadline deadline) {
-    return new TurnTaking(backend.manifest(), exchange)
+    return turnTaking
         .commit(
             request,
             next -> backend.blocks().append(parts, next, exchange::senderHasGone, deadline),
@@ -174,7 +176,7 @@ final class Idempotency {
 
   /// What changes a setting for this request, on the same terms.
   Administration administration() {
-    return administration(new TurnTaking(backend.manifest(), exchange));
+    return administration(turnTaking);
   }
 
   Administration administration(TurnTaking turns) {

@@ -10,11 +10,14 @@ import reach.manifest.Command;
 import reach.manifest.client.ManifestClient;
 
 /// Sees one change past the catalog's fences. It waits while overtaken changes have their turn, and
-/// gets this one a turn before its sender is told that it was overtaken.
+/// gets this one a turn before its sender is told that it was overtaken. Not thread-safe.
 final class TurnTaking {
   private final ManifestClient manifest;
   private final Exchange exchange;
   private final boolean waits;
+
+  /// Spent on others' turns. Its own need not allow for that, or each would outlast the one before.
+  private long heldMillis;
 
   TurnTaking(ManifestClient manifest, Exchange exchange) {
     this(manifest, exchange, true);
@@ -45,7 +48,7 @@ final class TurnTaking {
   }
 
   private ChangeRequest awaitTurn(ChangeRequest request, Deadline deadline) {
-    long tookMillis = millisSince(exchange.arrivalNanos());
+    long tookMillis = millisSince(exchange.arrivalNanos()) - heldMillis;
     long startNanos = System.nanoTime();
     for (ChangeRequest next = request; ; ) {
       deadline.check("the turn of other changes");
@@ -57,6 +60,7 @@ final class TurnTaking {
       ManifestClient.Queued queued = manifest.queue(waiter, deadline);
       next = next.waitedAt() == null ? next.waitingSince(queued.mark()) : next;
       if (queued.verdict().refused() != Reason.STALE) {
+        heldMillis += millisSince(startNanos);
         var _ = queued.verdict().orRefuse();
         return next;
       }

@@ -1,5 +1,7 @@
 package reach.gateway;
 
+import static reach.gateway.TestGateway.problem;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 
@@ -73,6 +75,32 @@ class TeamTurnsTest extends WithGateway {
     assertThat(addWaits(TestGateway.TOKEN, "acme/1")).isFalse();
     assertThat(remove("k", fresh)).isEqualTo(412);
     assertThat(addWaits(TestGateway.TOKEN, "acme/1")).isTrue();
+  }
+
+  @Test
+  void theWaitForAnAbandonedTurnDoesNotLengthenTheNext() {
+    add(acme, "acme/1");
+    assertThat(remove("abandoned", seen)).isEqualTo(412);
+    server.waiters.clear();
+    server.beforeAppend =
+        () -> {
+          if (!server.waiters.isEmpty()) {
+            server.beforeAppend = () -> {};
+            assertThat(remove("next", mark())).isEqualTo(200);
+          }
+        };
+    var add =
+        row(acme, "acme/1,h1,add")
+            .header("Idempotency-Key", "held")
+            .header("Reach-Fence", "seen=%d, began=%d, overtaken=0".formatted(mark(), seen));
+
+    long start = System.nanoTime();
+    problem(server.send(add), 412);
+    long inAll = Duration.ofNanos(System.nanoTime() - start).toMillis();
+
+    long held = server.waiters.stream().mapToLong(Command.Waiter::waitedMillis).max().orElseThrow();
+    assertThat(held).isPositive();
+    assertThat(server.waiters.getLast().tookMillis()).isLessThanOrEqualTo(inAll - held);
   }
 
   private boolean addWaits(String token, String segment) {

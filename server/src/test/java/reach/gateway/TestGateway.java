@@ -136,6 +136,7 @@ final class TestGateway implements AutoCloseable, Queries {
   volatile Runnable beforeAnswer = () -> {};
   volatile Runnable beforeAppend = () -> {};
   volatile Runnable beforeTotal = () -> {};
+  final List<Command.Waiter> waiters = new CopyOnWriteArrayList<>();
   final RoaringBitmap empty = new RoaringBitmap();
 
   private final AtomicLong nonces = new AtomicLong();
@@ -181,7 +182,10 @@ final class TestGateway implements AutoCloseable, Queries {
               switch (Versioned.read(command, Envelope.class).command()) {
                 case Command.ActivateSpec _ -> beforeSpecChange.run();
                 case Command.AddToken _ -> beforeTokenIsAdded.run();
-                case Command.Queue _ -> beforeQueue.run();
+                case Command.Queue queue -> {
+ waiters.addAll(queue.waiters());
+ beforeQueue.run();
+}
                 default -> {}
               }
               return machine.apply(command);
