@@ -10,10 +10,15 @@
 The command now lets the cluster judge a replacement that is one commit. A split one is still judged once, before its first commit, since no part shows the whole.
 
 **Failed try.** At first every attempt had that condition. The commits of one turn then made each other start over: 96 at once took 5 to 20 s on a crowded machine, where 0.7.0 took 1 to 4, and an add waited 10 s.
-So a commit now yields to its own turn once, and the same took 1.7 to 4.4 s against 0.4 to 2.6.
+So a commit next yielded to its own turn only once, and the same took 1.7 to 4.4 s against 0.4 to 2.6.
 
-**Still open.** A second change of the same turn can come between the guard and the commit. To bar only those that touch the load's segments, the catalog would have to know every batch's. `ShrinkingTest.soAreThoseOfASecondBatchThatSharesItsTurn` is expected to fail, and for split work so is `ReplacerTest.segmentsThatGrowDuringASplitLoadAreStillGuarded`.
+That let a second batch or commit of the turn come between the guard and the commit.
+
+**Second fix.** Every attempt has the condition again. From format level 8 another load's commit counts only if it may add to this load's segments, which the catalog knows. It keeps one mark for each open load.
+A batch always counts, since the catalog does not read it, but batches never start over. Below level 8, many commits at once are as slow as in the failed try.
+
+**Still open.** For split work, `ReplacerTest.segmentsThatGrowDuringASplitLoadAreStillGuarded` is expected to fail.
 
 **Cost.** Beside a feed, adds wait while the shards catch up and give the sizes. The count of the load is kept from the first attempt.
 
-**Tests.** `ShrinkingTest.pairsThatComeJustBeforeTheCommitAreJudgedToo`, and `ReplacerTest.segmentsThatGrowAfterTheyAreMeasuredAreStillGuarded`.
+**Tests.** `ShrinkingTest.pairsThatComeJustBeforeTheCommitAreJudgedToo` and the five after it, and `ReplacerTest.segmentsThatGrowAfterTheyAreMeasuredAreStillGuarded`.

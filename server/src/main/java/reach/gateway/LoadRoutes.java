@@ -116,8 +116,6 @@ record LoadRoutes(
     /// What the last attempt keeps beside its key.
     private long figure;
 
-    private int attempts;
-
     Committing(long load, boolean allowShrink, Exchange exchange, Idempotency idempotency) {
       this.load = load;
       this.allowShrink = allowShrink;
@@ -141,19 +139,17 @@ record LoadRoutes(
           size.pairs(), idempotency, deadline, () -> LoadCommit.retrying(this::attempt, deadline));
     }
 
-    /// The guard goes by the segments' sizes, so no add should come between it and the commit. A
-    /// fence lets those of its own turn pass. It yields to them only once, or all the commits of a
-    /// turn would make each other start over.
+    /// The guard goes by the segments' sizes, so no add may come between it and the commit. A
+    /// fence alone lets those of its own turn pass.
     private Saved attempt() {
       if (allowShrink) {
         return checked(judge(load, deadline)).append(backend, idempotency, deadline);
       }
-      boolean yields = attempts++ == 0;
       Supplier<ListingChange> guarded =
           () -> {
             Outcome judged = judge(load, deadline);
             ListingChange commit = checked(judged).listed(backend, idempotency, deadline);
-            return yields ? commit.unlessAddedSince(judged.number()) : commit;
+            return commit.unlessAddedSince(judged.number());
           };
       return ListingChange.save(guarded, backend, idempotency, deadline);
     }

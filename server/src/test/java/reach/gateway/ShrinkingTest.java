@@ -1,5 +1,7 @@
 package reach.gateway;
 
+import reach.manifest.ChangeRequest.Fate;
+import reach.manifest.ChangeRequest.CloseLoad;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -29,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 class ShrinkingTest extends WithStores {
   private static final int SIZE = 10_000;
 
+  private final AtomicInteger laterAttempts = new AtomicInteger();
   private String load = "";
 
   @BeforeEach
@@ -144,9 +147,6 @@ class ShrinkingTest extends WithStores {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a commit yields to its own turn once",
-      withExceptions = MultipleFailuresError.class)
   void soAreThoseOfASecondBatchThatSharesItsTurn() {
     stage("web/bikes", 7_000, 0);
     Runnable first = waiting("web/boats", 1);
@@ -158,16 +158,54 @@ class ShrinkingTest extends WithStores {
                   beforeNextAppend(second);
                 })
             .statusCode();
-    assertThat(status).isIn(200, 409);
-    assertSoftly(promise -> promise.assertThat(status).isEqualTo(409));
+    assertThat(status).isEqualTo(409);
   }
 
-  /// Returns what commits a batch that the catalog has long known of, and that so bars no fence.
+  @Test
+  void soAreThoseOfACommitThatSharesItsTurn() {
+    stage("web/bikes", 7_000, 0);
+    problem(commitInOneTurnWith("web/bikes"), 409);
+  }
+
+  @Test
+  void soAreThoseThatSuchACommitPutsUnderItsPrefix() {
+    load = change("/v1/loads", "{'mode': 'replace', 'prefix': 'app/'}").get("load").asString();
+    stage("app/games", 7_000, 0);
+    problem(commitInOneTurnWith("app/music"), 409);
+  }
+
+  @Test
+  void commitsOfOtherSegmentsShareATurnWithoutStartingOver() {
+    stage("web/bikes", 7_000, 0);
+    json(commitInOneTurnWith("web/boats"), 200);
+    assertThat(laterAttempts).hasValue(0);
+  }
+
+  /// Another load's commit, which bars no fence, comes between this one's guard and its block.
+  private HttpResponse<String> commitInOneTurnWith(String segment) {
+    server.machine.apply(Versioned.write(new Envelope(0, new Command.Found("first"))));
+    JsonNode other = change("/v1/loads", "{'mode': 'replace'}");
+    change("/v1/batches?load=" + other.get("load").asString(), rows(segment, 1));
+    var closing = new CloseLoad(other.get("snapshot").asLong(), Fate.COMMITTED);
+    Runnable commit = waiting(segment, 2 * SIZE, closing);
+    return commitAfter(
+        () -> {
+          commit.run();
+          server.machine.restore(server.machine.save());
+          server.beforeAppend = laterAttempts::incrementAndGet;
+        });
+  }
+
   private Runnable waiting(String segment, int households) {
+    return waiting(segment, households, null);
+  }
+
+  /// Returns what commits a change that the catalog has long known of, and that so bars no fence.
+  private Runnable waiting(String segment, int households, CloseLoad closing) {
     change("/v1/batches", rows(segment, households));
     BlockParts parts = server.blocks.getLast();
     change("/v1/deletions", "{'segments': ['%s']}".formatted(segment));
-    var request = new ChangeRequest(null, null, List.of(ChangeRequest.Kind.ADDS), null, null);
+    var request = new ChangeRequest(null, closing, List.of(ChangeRequest.Kind.ADDS), null, null);
     Deadline deadline = Deadline.after(Duration.ofMinutes(5));
     return () ->
         server.backend.blocks().append(parts, request.waitingSince(0), () -> false, deadline);

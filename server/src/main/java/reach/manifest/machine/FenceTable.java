@@ -1,5 +1,7 @@
 package reach.manifest.machine;
 
+import reach.manifest.ChangeRequest.CloseLoad;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNullElse;
 import static reach.manifest.machine.Lane.NO_SENDER;
 
@@ -60,7 +62,7 @@ final class FenceTable {
   /// What a checkpoint has of the table as JSON, from format level 8 on.
   ///
   /// @param unused that of the common lane
-  record Stored(SortedMap<String, Lane> teams, List<Lane.Grant> unused) {}
+  record Stored(SortedMap<String, Lane> teams, List<Lane.Grant> unused, @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable SortedMap<Long, Long> overlapped) {}
 
   private long mark;
   private long leapedTo;
@@ -68,8 +70,13 @@ final class FenceTable {
   /// By [ChangeRequest#bearer], or [#COMMON].
   private final TreeMap<String, Lane> lanes = new TreeMap<>();
 
+  /// By open load, the mark of the latest commit that may have added to its segments. From format
+  /// level 8 that stands in for [Lane#addedAt], so commits of unrelated loads pass each other.
+  /// Copies share it, so it is replaced and never changed.
+  private SortedMap<Long, Long> overlapped = new TreeMap<>();
+
   private Map<String, Scope> teams = Map.of();
-  private boolean oneTurnForEachMark;
+  private boolean isRaised;
 
   long mark() {
     return mark;
@@ -80,8 +87,9 @@ final class FenceTable {
     copy.mark = mark;
     copy.leapedTo = leapedTo;
     copy.lanes.putAll(lanes);
+    copy.overlapped = overlapped;
     copy.teams = teams;
-    copy.oneTurnForEachMark = oneTurnForEachMark;
+    copy.isRaised = isRaised;
     return copy;
   }
 
@@ -114,11 +122,20 @@ final class FenceTable {
       return OVERTAKEN;
     }
     Long since = request.noAddsSince();
-    return since != null
-            && lanes.keySet().stream()
-                .anyMatch(name -> lane(name).addedAt() > since && meets(request, name))
+    return since != null && lastAddThatConcerns(request) > since
         ? Verdict.refuse(Reason.STALE, "pairs were added meanwhile")
         : Verdict.NEW;
+  }
+
+  private long lastAddThatConcerns(ChangeRequest request) {
+    long byCommits =
+        request.effect() instanceof CloseLoad closing
+            ? overlapped.getOrDefault(closing.load(), 0L)
+            : 0;
+    return lanes.keySet().stream()
+        .filter(name -> meets(request, name))
+        .mapToLong(name -> lane(name).addedAt())
+        .reduce(byCommits, Math::max);
   }
 
   /// Says what is next for a request that was overtaken, or held back for a turn: to wait
@@ -144,7 +161,7 @@ final class FenceTable {
     }
     long millis = Turn.millisFor(tookMillis, fence.overtaken());
     Turn joined = turnFor(request).with(asked.key(), kindsOf(request), millis);
-    lanes.put(own, oneTurnForEachMark ? lane(own).granting(asked, joined) : lane(own).with(joined));
+    lanes.put(own, isRaised ? lane(own).granting(asked, joined) : lane(own).with(joined));
     return OVERTAKEN;
   }
 
@@ -240,13 +257,25 @@ final class FenceTable {
     long began = began(request);
     mark++;
     String own = laneOf(request);
+    long addedAt = isRaised && request.effect() instanceof CloseLoad ? lane(own).addedAt() : mark;
     for (Kind kind : kindsOf(request)) {
-      lanes.put(own, lane(own).after(kind, began, senderOf(request), mark));
+      lanes.put(own, lane(own).after(kind, began, senderOf(request), addedAt));
     }
     IdempotencyKey key = request.key();
     if (key != null) {
       // A refusal names only its key.
       lanes.replaceAll((_, lane) -> lane.without(key));
+    }
+  }
+
+  /// Completes [#add] for a request that ends a load.
+  ///
+  /// @param others the open loads to whose segments it may have added
+  void endLoad(long load, List<Long> others) {
+    if (isRaised) {
+      overlapped = new TreeMap<>(overlapped);
+      others.forEach(other -> overlapped.put(other, mark));
+      overlapped.remove(load);
     }
   }
 
@@ -259,7 +288,7 @@ final class FenceTable {
     if (view.level() < FormatLevel.SECOND) {
       return;
     }
-    oneTurnForEachMark = true;
+    isRaised = true;
     var scopes = new HashMap<String, Scope>();
     for (Token token : view.tokens()) {
       Token.Team team = token.team();
@@ -287,8 +316,8 @@ final class FenceTable {
 
   /// Null if [#write] says it all.
   @Nullable Stored stored() {
-    var stored = new Stored(new TreeMap<>(lanes.tailMap(COMMON, false)), lane(COMMON).unused());
-    return stored.teams().isEmpty() && stored.unused().isEmpty() ? null : stored;
+    var stored = new Stored(new TreeMap<>(lanes.tailMap(COMMON, false)), lane(COMMON).unused(), overlapped);
+    return stored.teams().isEmpty() && stored.unused().isEmpty() && overlapped.isEmpty() ? null : stored;
   }
 
   /// Completes what [#read] gave.
@@ -298,6 +327,7 @@ final class FenceTable {
       lanes.put(
           COMMON, new Lane(common.barriers(), common.turn(), stored.unused(), common.addedAt()));
       lanes.putAll(stored.teams());
+      overlapped = requireNonNullElse(stored.overlapped(), overlapped);
     }
     follow(view);
   }

@@ -16,7 +16,7 @@ import reach.wire.WireWriter;
 ///
 /// @param barriers for adds, removals and settings, in that order
 /// @param unused the latest changes that were given a turn, and have not ended since
-/// @param addedAt the mark that its latest add made
+/// @param addedAt the mark that its latest add made. From format level 8, only batches count.
 record Lane(List<Barrier> barriers, @Nullable Turn turn, List<Grant> unused, long addedAt) {
   static final long NO_SENDER = -1;
   static final Lane EMPTY =
@@ -56,7 +56,7 @@ record Lane(List<Barrier> barriers, @Nullable Turn turn, List<Grant> unused, lon
     return barriers.get(indexOf(kind));
   }
 
-  /// @param mark the one that the change makes
+  /// @param mark the new [#addedAt], if the change adds
   Lane after(Kind kind, long began, long sender, long mark) {
     var next = new ArrayList<>(barriers);
     next.set(indexOf(kind), barrier(kind).with(began, sender));

@@ -55,6 +55,20 @@ final class LoadTable {
       this.segments = segments;
     }
 
+    /// A commit also empties segments under its prefix, whose names the catalog does not know.
+    boolean mayAddTo(Open other) {
+      String theirs = other.clientsPrefix();
+      if (theirs == null) {
+        return RoaringBitmap.intersects(segments, other.segments);
+      }
+      String own = clientsPrefix();
+      return own == null || own.startsWith(theirs) || theirs.startsWith(own);
+    }
+
+    private @Nullable String clientsPrefix() {
+      return Objects.equals(prefix, OpenLoad.OF_REVERT.prefix()) ? null : prefix;
+    }
+
     LoadContents contents() {
       return LoadContents.of(rows, segments, distinct).under(prefix);
     }
@@ -163,6 +177,15 @@ final class LoadTable {
     if (ended.size() > MAX_ENDED) {
       ended.pollFirstEntry();
     }
+  }
+
+  /// The open loads to whose segments this ending may add pairs. Call it before [#close].
+  List<Long> overlappedBy(ChangeRequest.CloseLoad closing) {
+    Open ending = requireNonNull(open.get(closing.load()));
+    return open.entrySet().stream()
+        .filter(load -> closing.fate() == Fate.COMMITTED && ending.mayAddTo(load.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /// Of a load that is open.
