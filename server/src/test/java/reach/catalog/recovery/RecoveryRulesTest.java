@@ -328,6 +328,14 @@ final class RecoveryRulesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the voters' disks may all be images, and the dead node may have the only later mark",
+      withExceptions = AssertionError.class)
+  void votersThatRestartOnTheirOwnDisksGoOnWhileTheOnlyOtherNodeIsDead() {
+    assertThat(DiskMix.of(5, Disk.LATEST, Disk.AWAY).verdicts()).hasOnlyElementsOfType(Join.class);
+  }
+
+  @Test
   void votersThatHaveAcceptedALossDoNotAwaitTheGoneNodeAgain() {
     List<Disk> voters = Collections.nCopies(5, Disk.FORKED_LATER);
     assertThat(new DiskMix(voters, List.of(Disk.AWAY), Set.of("n5")).verdicts())
