@@ -167,11 +167,10 @@ final class Idempotency {
 
   /// Saves the change, unless its sender goes before it can be committed.
   Saved append(BlockParts parts, ChangeRequest request, Deadline deadline) {
-    return turnTaking
-        .commit(
-            request,
-            next -> backend.blocks().append(parts, next, exchange::senderHasGone, deadline),
-            deadline);
+    return turnTaking.commit(
+        request,
+        next -> backend.blocks().append(parts, next, exchange::senderHasGone, deadline),
+        deadline);
   }
 
   /// What changes a setting for this request, on the same terms.

@@ -139,8 +139,8 @@ record LoadRoutes(
           size.pairs(), idempotency, deadline, () -> LoadCommit.retrying(this::attempt, deadline));
     }
 
-    /// The guard goes by the segments' sizes, so no add may come between it and the commit. A
-    /// fence alone lets those of its own turn pass.
+    /// The guard goes by the segments' sizes, so no add may come between it and the commit. A fence
+    /// alone lets those of its own turn pass.
     private Saved attempt() {
       if (allowShrink) {
         return checked(judge(load, deadline)).append(backend, idempotency, deadline);

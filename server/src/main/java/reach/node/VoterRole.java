@@ -1,7 +1,5 @@
 package reach.node;
 
-import reach.catalog.recovery.history.CommitMarkQuery;
-import reach.catalog.recovery.history.GoneNodes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.core.instrument.Gauge;
@@ -13,6 +11,8 @@ import java.time.InstantSource;
 import java.util.Optional;
 import reach.base.Checks;
 import reach.base.Refusal;
+import reach.catalog.recovery.history.CommitMarkQuery;
+import reach.catalog.recovery.history.GoneNodes;
 import reach.catalog.recovery.history.HistoryCoordinator;
 import reach.catalog.recovery.history.IncarnationTracker;
 import reach.catalog.recovery.history.LossRecorder;

@@ -1,16 +1,14 @@
 package reach.solver;
 
-import java.util.function.Consumer;
-import java.util.List;
-import reach.sketch.SketchSpec;
-import reach.wire.FormatLevel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import reach.api.When;
 import reach.base.Deadline;
 import reach.base.Json;
@@ -20,6 +18,8 @@ import reach.cluster.Member;
 import reach.rpc.Refusals;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
+import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 
 /// Has another gateway answer one kind of query: while this one is starting, and when the snapshot
 /// needs a solver that this build lacks, which happens only while the gateways run two releases.
@@ -150,13 +150,15 @@ final class Forwarder<Q, A> {
         ? new Refusal(Reason.SNAPSHOT_EXPIRED, String.valueOf(lacking.getMessage()))
         : new Refusal(
             Reason.UNAVAILABLE,
-            "%s, but %s did not answer".formatted(lacking.getMessage(), String.join(", ", awaited)));
+            "%s, but %s did not answer"
+                .formatted(lacking.getMessage(), String.join(", ", awaited)));
   }
 
   /// Asks them in a random order, which spreads the work.
   ///
   /// @param silent is told of each that does not answer
-  private Optional<A> askOthers(int most, Q request, String token, Deadline deadline, Consumer<Member> silent) {
+  private Optional<A> askOthers(
+      int most, Q request, String token, Deadline deadline, Consumer<Member> silent) {
     byte[] message = messageOf(request, token);
     var others = new ArrayList<>(routes.manifest.allGateways());
     others.removeIf(gateway -> gateway.name().equals(routes.self));
@@ -177,7 +179,8 @@ final class Forwarder<Q, A> {
     return Versioned.write(new Forwarded(Json.MAPPER.writeValueAsString(request), token));
   }
 
-  private Optional<A> ask(Member gateway, byte[] message, Deadline deadline, Consumer<Member> silent) {
+  private Optional<A> ask(
+      Member gateway, byte[] message, Deadline deadline, Consumer<Member> silent) {
     var call = routes.transport.call(gateway.rpc(), method, message, deadline);
     try {
       if (!endsWhileAlive(call, gateway)) {

@@ -1,6 +1,5 @@
 package reach.expiry;
 
-import reach.cluster.VoterSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import reach.change.Days;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
+import reach.cluster.VoterSet;
 import reach.rpc.LocalNetwork;
 import reach.runtime.Host;
 import reach.sketch.Sharding;

@@ -1,10 +1,7 @@
 package reach.gateway;
 
-import reach.manifest.ChangeRequest.Fate;
-import reach.manifest.ChangeRequest.CloseLoad;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
@@ -16,11 +13,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 import reach.base.Deadline;
 import reach.log.BlockParts;
 import reach.manifest.ChangeRequest;
+import reach.manifest.ChangeRequest.CloseLoad;
+import reach.manifest.ChangeRequest.Fate;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.runtime.Versioned;

@@ -1,12 +1,12 @@
 package reach.gateway;
 
-import static reach.gateway.TestGateway.problem;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
+import static reach.gateway.TestGateway.problem;
 
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

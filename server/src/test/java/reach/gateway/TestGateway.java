@@ -183,9 +183,9 @@ final class TestGateway implements AutoCloseable, Queries {
                 case Command.ActivateSpec _ -> beforeSpecChange.run();
                 case Command.AddToken _ -> beforeTokenIsAdded.run();
                 case Command.Queue queue -> {
- waiters.addAll(queue.waiters());
- beforeQueue.run();
-}
+                  waiters.addAll(queue.waiters());
+                  beforeQueue.run();
+                }
                 default -> {}
               }
               return machine.apply(command);

@@ -1,10 +1,10 @@
 package reach.faults;
 
-import java.util.function.Predicate;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import reach.faults.Event.Call;
 import reach.faults.Event.Fault;
@@ -55,7 +55,9 @@ final class Waits {
                   longest / 1e6,
                   percentile(before, 1) / 1e6));
       if (fault.unnoticeable()) {
-        unanswered.stream().filter(excused.negate()).forEach(call -> verdict.broke(Promise.NO_REFUSAL, fault.name(), call));
+        unanswered.stream()
+            .filter(excused.negate())
+            .forEach(call -> verdict.broke(Promise.NO_REFUSAL, fault.name(), call));
         if (longest > usual + MAX_ADDED_MICROS) {
           Call slowest = during.stream().filter(c -> c.waitMicros() == longest).findFirst().get();
           verdict.broke(Promise.SHORT_WAIT, fault.name() + " took " + longest / 1e6, slowest);

@@ -3,7 +3,6 @@ package reach.ops;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 
 /// The only node that does not vote is gone when the voters restart.

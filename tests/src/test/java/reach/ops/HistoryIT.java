@@ -4,17 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import reach.base.Refusal;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
 import reach.ops.deploy.NodeProcesses;
-import reach.runtime.SystemDisk;
 
 /// A catalog that has lost commits is never mixed with the nodes that remember them.
 class HistoryIT extends WithCluster {

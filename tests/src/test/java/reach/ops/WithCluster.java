@@ -1,7 +1,5 @@
 package reach.ops;
 
-import java.util.HashSet;
-import reach.runtime.SystemDisk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -15,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -30,6 +29,7 @@ import reach.ops.blueprint.Blueprint;
 import reach.ops.deploy.ClusterFolder;
 import reach.ops.deploy.LocalCluster;
 import reach.ops.deploy.NodeProcesses;
+import reach.runtime.SystemDisk;
 
 /// A local cluster whose nodes and disks a test handles one by one.
 @Timeout(value = 400, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

@@ -1,11 +1,10 @@
 package reach.manifest.machine;
 
-import reach.manifest.ChangeRequest.CloseLoad;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNullElse;
 import static reach.manifest.machine.Lane.NO_SENDER;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import reach.api.Fence;
 import reach.base.Reason;
 import reach.base.Scope;
 import reach.manifest.ChangeRequest;
+import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Kind;
 import reach.manifest.IdempotencyKey;
 import reach.manifest.Token;
@@ -62,7 +62,10 @@ final class FenceTable {
   /// What a checkpoint has of the table as JSON, from format level 8 on.
   ///
   /// @param unused that of the common lane
-  record Stored(SortedMap<String, Lane> teams, List<Lane.Grant> unused, @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable SortedMap<Long, Long> overlapped) {}
+  record Stored(
+      SortedMap<String, Lane> teams,
+      List<Lane.Grant> unused,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable SortedMap<Long, Long> overlapped) {}
 
   private long mark;
   private long leapedTo;
@@ -316,8 +319,11 @@ final class FenceTable {
 
   /// Null if [#write] says it all.
   @Nullable Stored stored() {
-    var stored = new Stored(new TreeMap<>(lanes.tailMap(COMMON, false)), lane(COMMON).unused(), overlapped);
-    return stored.teams().isEmpty() && stored.unused().isEmpty() && overlapped.isEmpty() ? null : stored;
+    var stored =
+        new Stored(new TreeMap<>(lanes.tailMap(COMMON, false)), lane(COMMON).unused(), overlapped);
+    return stored.teams().isEmpty() && stored.unused().isEmpty() && overlapped.isEmpty()
+        ? null
+        : stored;
   }
 
   /// Completes what [#read] gave.

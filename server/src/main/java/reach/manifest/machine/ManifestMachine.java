@@ -618,7 +618,8 @@ public final class ManifestMachine implements StateMachine {
       throw new Refusal(Reason.STALE, "another rollout took spec number " + number);
     }
     skipIfFirst(strict);
-    timeline = timeline.with(new ActiveSpec(number, log.snapshot() + 1, spec), strict);
+    var next = new ActiveSpec(number, log.snapshot() + 1, spec);
+    timeline = isRaised() ? timeline.withKeepingPins(next) : timeline.with(next, strict);
     return log.appendEmpty(strict ? era : 0);
   }
 

@@ -68,13 +68,44 @@ record Timeline(
     return new Timeline(timeMillis, snapshot, List.of(), List.of(spec));
   }
 
+  /// From format level 8, where no pin ends early. Past twice [#MAX_SPECS] it takes one roll-back
+  /// for each [Sample], so they add at most [#SAMPLES_PER_PERIOD] specs.
+  Timeline withKeepingPins(ActiveSpec spec) {
+    requireRoomFor(spec, true);
+    if (specs.size() >= 2 * MAX_SPECS
+        && !marks.isEmpty()
+        && marks.getLast().snapshot() < specs.getLast().sinceSnapshot()) {
+      throw new Refusal(
+          Reason.STALE,
+          "%d sketch specs can still be pinned, so only %d roll-backs are taken in a pin period"
+              .formatted(specs.size(), SAMPLES_PER_PERIOD));
+    }
+    var more = Stream.concat(specs.stream(), Stream.of(spec)).toList();
+    return new Timeline(timeMillis, horizon, marks, more, pushedOut);
+  }
+
+  /// Below format level 8.
+  ///
   /// @param mayRollBack whether a spec that is kept already may come back past [#MAX_SPECS]. At
   ///   twice that many, the oldest spec's pins expire to make room.
   Timeline with(ActiveSpec spec, boolean mayRollBack) {
-    List<SketchSpec> gone = pushedOut == null ? List.of() : pushedOut;
+    requireRoomFor(spec, mayRollBack);
+    var more = new ArrayList<>(specs);
+    more.add(spec);
+    if (more.size() <= 2 * MAX_SPECS) {
+      return new Timeline(timeMillis, horizon, marks, List.copyOf(more), pushedOut);
+    }
+    var allGone =
+        Stream.concat(gone().stream(), Stream.of(more.removeFirst().spec())).distinct().toList();
+    long oldest = Math.max(horizon, more.getFirst().sinceSnapshot());
+    var later = marks.stream().filter(sample -> sample.snapshot() >= oldest).toList();
+    return new Timeline(timeMillis, oldest, later, List.copyOf(more), allGone);
+  }
+
+  private void requireRoomFor(ActiveSpec spec, boolean mayRollBack) {
     boolean rollsBack =
         mayRollBack
-            && (gone.contains(spec.spec())
+            && (gone().contains(spec.spec())
                 || specs.stream().anyMatch(s -> s.spec().equals(spec.spec())));
     if (specs.size() >= MAX_SPECS && !rollsBack) {
       throw new Refusal(
@@ -82,15 +113,9 @@ record Timeline(
           MAX_SPECS
               + " sketch specs can still be pinned; wait for one to expire, or roll back to one of them");
     }
-    var more = new ArrayList<>(specs);
-    more.add(spec);
-    if (more.size() <= 2 * MAX_SPECS) {
-      return new Timeline(timeMillis, horizon, marks, List.copyOf(more), pushedOut);
-    }
-    var allGone =
-        Stream.concat(gone.stream(), Stream.of(more.removeFirst().spec())).distinct().toList();
-    long oldest = Math.max(horizon, more.getFirst().sinceSnapshot());
-    var later = marks.stream().filter(sample -> sample.snapshot() >= oldest).toList();
-    return new Timeline(timeMillis, oldest, later, List.copyOf(more), allGone);
+  }
+
+  private List<SketchSpec> gone() {
+    return pushedOut == null ? List.of() : pushedOut;
   }
 }

@@ -1,6 +1,5 @@
 package reach.manifest.machine;
 
-import reach.wire.FormatLevel;
 import static java.util.function.Predicate.not;
 import static reach.base.Checks.require;
 
@@ -17,6 +16,7 @@ import reach.manifest.Command;
 import reach.manifest.Layout;
 import reach.manifest.Token;
 import reach.manifest.View;
+import reach.wire.FormatLevel;
 
 /// The rules for changing members, placements and tokens. Each returns the next view, which is the
 /// same one for a repeat, or refuses.

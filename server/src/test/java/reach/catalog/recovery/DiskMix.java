@@ -1,12 +1,12 @@
 package reach.catalog.recovery;
 
-import java.util.Set;
 import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reach.catalog.Lineage;

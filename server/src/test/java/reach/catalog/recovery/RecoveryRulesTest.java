@@ -1,6 +1,5 @@
 package reach.catalog.recovery;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.catalog.recovery.VoterReport.DiskState.BLANK;
 import static reach.catalog.recovery.VoterReport.DiskState.CURRENT;
@@ -10,6 +9,7 @@ import static reach.catalog.recovery.VoterReport.DiskState.WHOLE;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

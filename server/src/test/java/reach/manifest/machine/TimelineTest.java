@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Json;
+import reach.base.Reason;
 import reach.manifest.ManifestReader.ActiveSpec;
 import reach.sketch.SketchSpec;
 
@@ -44,12 +44,19 @@ class TimelineTest {
   }
 
   @Test
-  @ExpectedToFail("A roll-back is always taken, and the catalog keeps only 2,000 specs")
   void aSnapshotCanBePinnedForItsWholePeriodHoweverManyRolloutsFollow() {
     Timeline timeline = new Timeline(0, 1, List.of(), List.of(spec(1, 1))).tick(1, 1, 60);
     for (int number = 2; number <= 2_010; number++) {
-      timeline = timeline.with(spec(number, 1 + number % 2), true);
+      ActiveSpec next = spec(number, 1 + number % 2);
+      if (number > 2 * Timeline.MAX_SPECS) {
+        Timeline full = timeline;
+        assertThatThrownBy(() -> full.withKeepingPins(next))
+            .hasFieldOrPropertyWithValue("reason", Reason.STALE);
+        timeline = timeline.tick(timeline.timeMillis() + 1_000, number - 1, 60);
+      }
+      timeline = timeline.withKeepingPins(next);
     }
     assertThat(timeline.horizon()).isEqualTo(1);
+    assertThat(timeline.tick(80_000, 2_010, 60).specs()).hasSize(2);
   }
 }

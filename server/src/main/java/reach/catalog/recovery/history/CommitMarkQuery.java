@@ -1,9 +1,9 @@
 package reach.catalog.recovery.history;
 
-import java.util.Set;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -127,7 +127,7 @@ public final class CommitMarkQuery implements CommitMarks {
     Set<String> excused = gone.from(own());
     List<Member> outside = CommitMarkService.outsideKeepers(members());
     if (Stream.concat(members().stream().filter(node -> node.has(Role.LOG)), outside.stream())
-            .anyMatch(this::hasForgotten)) {
+        .anyMatch(this::hasForgotten)) {
       return without(excused, silent);
     }
     List<Member> needed = indispensable(members(), silent, host.voters().all(), excused);
@@ -135,7 +135,8 @@ public final class CommitMarkQuery implements CommitMarks {
       return needed;
     }
     // The recovery protocol has already waited for the voters.
-    List<Member> late = without(excused, silent).stream().filter(node -> !node.has(Role.CATALOG)).toList();
+    List<Member> late =
+        without(excused, silent).stream().filter(node -> !node.has(Role.CATALOG)).toList();
     boolean outsider = members().stream().anyMatch(this::hasAnsweredFromOutside);
     Duration wait = outsider ? Timing.WAIT_FOR_ALL : WAIT_FOR_ANY_OUTSIDER;
     var until = new Deadline(host.scheduler().clock(), begunNanos + wait.toNanos());

@@ -1,6 +1,5 @@
 package reach.catalog.recovery.history;
 
-import reach.runtime.Broadcast;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import reach.catalog.recovery.Witness;
 import reach.cluster.Member;
+import reach.runtime.Broadcast;
 import reach.runtime.Host;
 import reach.runtime.Timing;
 
@@ -80,7 +80,7 @@ public final class GoneNodes {
   }
 
   private synchronized void drop(Set<String> nodes) throws IOException {
-    for (Gone gone : kept) {
+    for (Gone gone : List.copyOf(kept)) {
       if (nodes.contains(gone.node)) {
         files.remove(gone.flag());
         kept.remove(gone);

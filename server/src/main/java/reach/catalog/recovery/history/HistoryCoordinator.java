@@ -117,7 +117,12 @@ public final class HistoryCoordinator implements AutoCloseable {
       return new DivergenceDetector.Reply(null, null, null, loss.get(), false, null);
     }
     if (!leads() || !forks.isEmpty()) {
-      throw new Refusal(Reason.UNAVAILABLE, voter.waiting().map(IncarnationTracker.A_VOTER_WAITS::concat).orElse("the catalog has no leader yet"));
+      throw new Refusal(
+          Reason.UNAVAILABLE,
+          voter
+              .waiting()
+              .map(IncarnationTracker.A_VOTER_WAITS::concat)
+              .orElse("the catalog has no leader yet"));
     }
     Optional<History> founded = machine.history();
     Layout layout = machine.layout();

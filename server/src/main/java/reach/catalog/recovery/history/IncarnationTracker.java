@@ -14,7 +14,6 @@ import reach.base.Refusal;
 import reach.catalog.Era;
 import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
-import reach.catalog.recovery.CommitMarks;
 import reach.catalog.recovery.Witness;
 import reach.catalog.recovery.history.DivergenceDetector.Reply;
 import reach.cluster.NodeConfig;
@@ -301,7 +300,10 @@ public final class IncarnationTracker implements AutoCloseable {
       catalogWaits =
           voterWaits
               .map(A_VOTER_WAITS::concat)
-              .or(() -> Optional.of(noLeader.detail()).filter(text -> text.startsWith(A_VOTER_WAITS)));
+              .or(
+                  () ->
+                      Optional.of(noLeader.detail())
+                          .filter(text -> text.startsWith(A_VOTER_WAITS)));
       // The voters may be restarting on other disks, so what they last said no longer stands.
       report(Optional.empty());
       introduceIfAdded();

@@ -1,8 +1,8 @@
 package reach.catalog.recovery.history;
 
-import reach.catalog.Era;
 import java.io.IOException;
 import java.time.Duration;
+import reach.catalog.Era;
 import reach.catalog.LogPosition;
 import reach.cluster.NodeConfig;
 import reach.runtime.Timing;

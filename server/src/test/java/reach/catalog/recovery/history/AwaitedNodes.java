@@ -1,7 +1,7 @@
 package reach.catalog.recovery.history;
 
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import reach.cluster.Member;
 import reach.cluster.Role;
 
@@ -13,7 +13,8 @@ public final class AwaitedNodes {
     return CommitMarkQuery.indispensable(
             members,
             members.stream().filter(node -> silent.contains(node.name())).toList(),
-            members.stream().filter(node -> node.has(Role.CATALOG)).toList(), gone)
+            members.stream().filter(node -> node.has(Role.CATALOG)).toList(),
+            gone)
         .stream()
         .map(Member::name)
         .toList();

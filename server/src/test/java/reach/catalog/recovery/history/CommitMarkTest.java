@@ -1,7 +1,5 @@
 package reach.catalog.recovery.history;
 
-import java.util.Map;
-import org.apache.commons.io.function.Uncheck;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.base.Deadline;
@@ -268,9 +267,13 @@ final class CommitMarkTest {
   @Test
   void aQueryAwaitsOneOfTwoNodesThatDoNotVoteHoweverLong() {
     List<Member> nodes = nodes(3, 2, List.of(Role.SHARD));
-    assertThat(CommitMarkQuery.indispensable(nodes, nodes.subList(3, 5), nodes.subList(0, 3), Set.of()))
+    assertThat(
+            CommitMarkQuery.indispensable(
+                nodes, nodes.subList(3, 5), nodes.subList(0, 3), Set.of()))
         .isEqualTo(nodes.subList(3, 5));
-    assertThat(CommitMarkQuery.indispensable(nodes, nodes.subList(4, 5), nodes.subList(0, 3), Set.of()))
+    assertThat(
+            CommitMarkQuery.indispensable(
+                nodes, nodes.subList(4, 5), nodes.subList(0, 3), Set.of()))
         .isEmpty();
   }
 
