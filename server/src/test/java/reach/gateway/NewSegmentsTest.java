@@ -5,6 +5,7 @@ import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -12,8 +13,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reach.api.Fence;
 import reach.change.Days;
 import reach.gateway.TestGateway.Pair;
+import reach.manifest.Command;
+import reach.manifest.Envelope;
+import reach.manifest.Outcome;
+import reach.manifest.Verdict;
+import reach.runtime.Versioned;
+import reach.wire.FormatLevel;
 
 /// A change by name or prefix covers a segment that is first named just before its commit.
 class NewSegmentsTest extends WithStores {
@@ -84,6 +92,58 @@ class NewSegmentsTest extends WithStores {
     assertThat(server.saved()).contains(Pair.of("a/new", "late"));
     assertThat(contents(stores))
         .doesNotContainKeys(Pair.of("a/old", "late"), Pair.of("a/new", "late"));
+  }
+
+  @Test
+  void aDeletionCoversWhatALoadGetsDuringItsCommitsTurn() throws IOException {
+    raiseTheLevel();
+    String commit = commitOfThePrefix();
+    long stale = mark();
+    json(server.upload("segment,household\nb/other,h\n"), 200);
+    problem(fenced(commit, stale), 412);
+    beforeCommit(
+        0,
+        () -> {
+          stageLate(commit);
+          json(fenced(commit, mark()), 200);
+        });
+
+    change("/v1/deletions", "{'prefixes': ['a/']}");
+
+    assertThat(contents(stores)).containsOnlyKeys(Pair.of("b/other", "h"));
+  }
+
+  @Test
+  void aCommitGoesOnIfItsLoadGetsASegmentWhileItWaitsForATurn() {
+    raiseTheLevel();
+    String commit = commitOfThePrefix();
+    long stale = mark();
+    addLate();
+    problem(fenced(commit, stale), 412);
+    stageLate(commit);
+
+    byte[] asksAgain = Versioned.write(new Envelope(0, new Command.Queue(server.waiters)));
+
+    assertThat(Versioned.read(server.machine.apply(asksAgain), Outcome.class).verdicts())
+        .containsExactly(Verdict.NEW);
+  }
+
+  private void raiseTheLevel() {
+    server.machine.apply(Versioned.write(new Envelope(0, new Command.Found("first"))));
+    FormatLevel.learn(FormatLevel.SECOND);
+  }
+
+  private void stageLate(String commit) {
+    change("/v1/batches?load=" + commit.split("/", -1)[3], LATE_BATCH);
+  }
+
+  private long mark() {
+    return json(server.get("/v1/fence"), 200).get("mark").asLong();
+  }
+
+  private HttpResponse<String> fenced(String commit, long mark) {
+    return server.send(
+        keyed("c", commit, "").header("Reach-Fence", new Fence(mark, mark, 0).header()));
   }
 
   @Test

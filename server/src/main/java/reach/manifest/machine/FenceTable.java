@@ -65,7 +65,15 @@ final class FenceTable {
   record Stored(
       SortedMap<String, Lane> teams,
       List<Lane.Grant> unused,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable SortedMap<Long, Long> overlapped) {}
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable SortedMap<Long, LoadMarks> loads) {}
+
+  /// What is known of an open load, from format level 8 on.
+  ///
+  /// @param overlappedAt the latest commit that may have added to its segments. That stands in for
+  ///   [Lane#addedAt], so commits of unrelated loads pass each other.
+  /// @param stagedAt its latest batch during a turn. Its commit may be a member of that turn, and
+  ///   yet has names that are later.
+  record LoadMarks(long overlappedAt, long stagedAt) {}
 
   private long mark;
   private long leapedTo;
@@ -73,10 +81,8 @@ final class FenceTable {
   /// By [ChangeRequest#bearer], or [#COMMON].
   private final TreeMap<String, Lane> lanes = new TreeMap<>();
 
-  /// By open load, the mark of the latest commit that may have added to its segments. From format
-  /// level 8 that stands in for [Lane#addedAt], so commits of unrelated loads pass each other.
-  /// Copies share it, so it is replaced and never changed.
-  private SortedMap<Long, Long> overlapped = new TreeMap<>();
+  /// By open load. Copies share it, so it is replaced and never changed.
+  private SortedMap<Long, LoadMarks> loads = new TreeMap<>();
 
   private Map<String, Scope> teams = Map.of();
   private boolean isRaised;
@@ -90,7 +96,7 @@ final class FenceTable {
     copy.mark = mark;
     copy.leapedTo = leapedTo;
     copy.lanes.putAll(lanes);
-    copy.overlapped = overlapped;
+    copy.loads = loads;
     copy.teams = teams;
     copy.isRaised = isRaised;
     return copy;
@@ -132,9 +138,7 @@ final class FenceTable {
 
   private long lastAddThatConcerns(ChangeRequest request) {
     long byCommits =
-        request.effect() instanceof CloseLoad closing
-            ? overlapped.getOrDefault(closing.load(), 0L)
-            : 0;
+        request.effect() instanceof CloseLoad closing ? marksOf(closing.load()).overlappedAt() : 0;
     return lanes.keySet().stream()
         .filter(name -> meets(request, name))
         .mapToLong(name -> lane(name).addedAt())
@@ -254,10 +258,16 @@ final class FenceTable {
   /// Records a request that has ended. Those of old releases leave no trace, because voters replay
   /// them from different checkpoints.
   void add(ChangeRequest request) {
+    if (request.effect() instanceof ChangeRequest.Stage stage) {
+      noteBatchOf(stage.load());
+    }
     if (request.kinds() == null) {
       return;
     }
     long began = began(request);
+    if (request.effect() instanceof CloseLoad closing) {
+      began = Math.max(began, marksOf(closing.load()).stagedAt());
+    }
     mark++;
     String own = laneOf(request);
     long addedAt = isRaised && request.effect() instanceof CloseLoad ? lane(own).addedAt() : mark;
@@ -276,10 +286,21 @@ final class FenceTable {
   /// @param others the open loads to whose segments it may have added
   void endLoad(long load, List<Long> others) {
     if (isRaised) {
-      overlapped = new TreeMap<>(overlapped);
-      others.forEach(other -> overlapped.put(other, mark));
-      overlapped.remove(load);
+      loads = new TreeMap<>(loads);
+      others.forEach(other -> loads.put(other, new LoadMarks(mark, marksOf(other).stagedAt())));
+      loads.remove(load);
     }
+  }
+
+  private void noteBatchOf(long load) {
+    if (isRaised && lanes.values().stream().anyMatch(lane -> lane.turn() != null)) {
+      loads = new TreeMap<>(loads);
+      loads.put(load, new LoadMarks(marksOf(load).overlappedAt(), mark + 1));
+    }
+  }
+
+  private LoadMarks marksOf(long load) {
+    return loads.getOrDefault(load, new LoadMarks(0, 0));
   }
 
   void advanceTime(long nowMillis) {
@@ -320,10 +341,8 @@ final class FenceTable {
   /// Null if [#write] says it all.
   @Nullable Stored stored() {
     var stored =
-        new Stored(new TreeMap<>(lanes.tailMap(COMMON, false)), lane(COMMON).unused(), overlapped);
-    return stored.teams().isEmpty() && stored.unused().isEmpty() && overlapped.isEmpty()
-        ? null
-        : stored;
+        new Stored(new TreeMap<>(lanes.tailMap(COMMON, false)), lane(COMMON).unused(), loads);
+    return stored.teams().isEmpty() && stored.unused().isEmpty() && loads.isEmpty() ? null : stored;
   }
 
   /// Completes what [#read] gave.
@@ -333,7 +352,7 @@ final class FenceTable {
       lanes.put(
           COMMON, new Lane(common.barriers(), common.turn(), stored.unused(), common.addedAt()));
       lanes.putAll(stored.teams());
-      overlapped = requireNonNullElse(stored.overlapped(), overlapped);
+      loads = requireNonNullElse(stored.loads(), loads);
     }
     follow(view);
   }

@@ -90,10 +90,12 @@ record RequestTables(
       ChangeRequest request = waiter.request();
       request = request.waitedAt() == null ? request.waitingSince(mark) : request;
       Verdict verdict = judgeAlone(request, 1, nowMillis);
-      verdicts.add(
-          verdict.equals(Verdict.NEW)
-              ? fences.queue(request, waiter.tookMillis(), waiter.waitedMillis())
-              : verdict);
+      if (verdict.equals(Verdict.NEW)) {
+        verdicts.add(fences.queue(request, waiter.tookMillis(), waiter.waitedMillis()));
+      } else {
+        // Here STALE means to wait. A request that is out of date learns that from its commit.
+        verdicts.add(verdict.refused() == Reason.STALE ? Verdict.NEW : verdict);
+      }
     }
     return verdicts;
   }
