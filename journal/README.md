@@ -303,7 +303,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 
 ### Fixed or tried for 0.8.0
 
-- [After an accepted loss, the voters wait for the gone nodes again](bugs/accepted-loss-awaits-gone-nodes-again.md)
+- [After an accepted loss, the voters waited for the gone nodes again](bugs/accepted-loss-awaits-gone-nodes-again.md)
 - [An accepted loss did not revive a catalog from before a change of voters](bugs/accepted-loss-elects-by-former-voters.md)
 - [Adding a pod undid `--reissue-days`](bugs/adding-a-pod-undoes-reissue-days.md)
 - [An erasure missed households behind an apostrophe](bugs/apostrophe-hides-a-household.md)
@@ -409,6 +409,12 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A heap that was too small for a node's replicas crashed it at every start](bugs/small-heap-crashes-at-every-start.md)
 - [Sound exports were refused, with advice that did harm](bugs/sound-exports-refused.md)
 - [One team's refused removals stalled every team's feed](bugs/stale-fence-stalls-every-team.md)
+- [2,000 rollouts ended a pin early](bugs/many-rollouts-end-a-pin.md)
+- [During an upgrade, a live pin got 410 while its gateway was paused](bugs/silent-gateway-makes-a-pin-gone.md)
+- [`forget` took the last gateway](bugs/last-gateway-is-forgotten.md)
+- [A voter that was still joining counted in the vote on the date](bugs/joining-voter-counts-for-the-date.md)
+- [The turns of abandoned changes made each other longer](bugs/abandoned-turns-feed-each-other.md)
+- [A deletion missed a segment that a load got during its commit's turn](bugs/commit-in-its-turn-hides-a-new-segment.md)
 - [`status` failed while the founding token was replaced](bugs/status-fails-while-the-founding-token-is-replaced.md)
 - [An interrupted revert left its load open, and its repeat started over](bugs/stopped-revert-leaves-its-load-open.md)
 - [A team's commit replaced a segment outside its prefixes](bugs/team-commits-a-foreign-segment.md)
