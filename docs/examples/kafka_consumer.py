@@ -8,15 +8,14 @@ import argparse
 import collections
 import contextlib
 import datetime
+import hashlib
 import itertools
 import json
-import pathlib
 import re
 import signal
 import sqlite3
 import sys
 import time
-import urllib.parse
 import zlib
 
 import confluent_kafka as kafka
@@ -28,6 +27,7 @@ FIELDS = ("segment", "household", "op")
 DIGEST = re.compile("[0-9A-Fa-f-]{32,}")
 POLL_MESSAGES = 50_000
 OLDEST_SECONDS = 366 * 86_400  # Twice the longest rule of expiry. All older messages share one day.
+SIGN_SECONDS = 600  # How often it leaves signs of its messages in the cluster.
 BAD_MESSAGE = (ValueError, KeyError, TypeError, RecursionError)
 
 Change = collections.namedtuple("Change", "segment household op day")
@@ -63,6 +63,10 @@ def digest_of(message):
     return str(zlib.crc32(repr((message.timestamp(), message.key(), message.value())).encode()))
 
 
+def sign_of(thing):
+    return hashlib.sha256(repr(thing).encode()).hexdigest()[:20]
+
+
 def read_to(consumer, ends):
     """Yields messages until each of these partitions has been read to its offset."""
     ends = dict(ends)
@@ -79,16 +83,18 @@ class Group:
     """A cluster's place in the topic. It has an offset for every partition that the topic had when it began.
 
     An offset's metadata has the topic's ID, and then the offset and digest of the last message that was read.
+    Kafka drops the offsets with their topic, or after a week without members, and a mirror lacks them. So the cluster
+    keeps signs of the Kafkas that were read, and of some of their messages.
     """
 
-    def __init__(self, options, cluster):
-        self.options, self.cluster, self.topic = options, cluster, options.topic
+    def __init__(self, reach, options, cluster):
+        self.reach, self.options, self.cluster, self.topic = reach, options, cluster, options.topic
         self.admin = AdminClient({"bootstrap.servers": options.brokers})
         self.name = f"{options.group}.{cluster}"
         self.consumer = self.connect(self.name)
         self.topic_id = None
-        # Kafka drops a group's offsets with their topic, or after a week without members. This file outlasts them.
-        self.sign_of_start = pathlib.Path(options.folder, urllib.parse.quote_plus(f"kafka.{self.name}.{self.topic}"))
+        self.feed = sign_of([options.group, self.topic])
+        self.signs_due = 0
 
     def connect(self, name, more=None):
         settings = {"auto.offset.reset": "error", "enable.auto.commit": False, "enable.partition.eof": True}
@@ -103,11 +109,29 @@ class Group:
     def read_topic_id(self):
         return str(self.admin.describe_topics(kafka.TopicCollection([self.topic]))[self.topic].result().topic_id)
 
-    def names_of_kafka(self):
+    def signs_of_kafka(self):
         """A Kafka that has moved keeps the topic's ID, and one that is rebuilt its addresses. Another has neither."""
         brokers = self.consumer.list_topics(self.topic, timeout=60).brokers.values()
         given = self.options.brokers.replace(",", " ").split()
-        return {self.topic_id, *given, *(f"{each.host}:{each.port}" for each in brokers)}
+        advertised = sorted(f"{each.host}:{each.port}" for each in brokers)
+        return [sign_of(name) for name in (self.topic_id, *given[:10], *advertised[:10])]
+
+    def leave_signs(self, messages):
+        try:
+            self.reach.leave_signs(self.feed, [*(sign_of(each.value()) for each in messages), *self.signs_of_kafka()])
+        except Refused as refusal:
+            log(f"if Kafka drops the group's offsets, it may start again from the first message: {refusal}")
+
+    def note_read(self, messages):
+        if messages and time.monotonic() >= self.signs_due:
+            self.leave_signs([messages[0], messages[-1]])
+            self.signs_due = time.monotonic() + SIGN_SECONDS
+
+    def has_any(self, signs, lows):
+        """Whether the topic has a message with one of these signs."""
+        ends = {number: end for number, end in self.offsets_at(OffsetSpec.latest()).items() if lows.get(number, end) < end}
+        with contextlib.closing(self.reader(lows)) as reader:
+            return any(sign_of(each.value()) in signs for each in read_to(reader, ends))
 
     def offsets_at(self, end):
         answers = self.admin.list_offsets({each: end for each in self.partitions()})
@@ -132,12 +156,13 @@ class Group:
     def trace_of(self, message):
         return f"{self.topic_id} {message.offset()} {digest_of(message)}"
 
-    def rewritten(self, places):
+    def rewritten(self, traces):
         """The partitions that no longer have what was read in them, so that their offsets would skip other messages."""
         lows, highs = self.offsets_at(OffsetSpec.earliest()), self.offsets_at(OffsetSpec.latest())
-        traces = {each.partition: each.metadata.split() for each in places if each.metadata}
+        traces = {number: trace.split() for number, trace in traces.items() if trace}
         found = {number for number, trace in traces.items() if trace[0] != self.topic_id}
         lasts = {number: int(trace[1]) for number, trace in traces.items() if len(trace) > 1}
+        found |= {number for number, last in lasts.items() if last >= highs[number]}
         lasts = {number: last for number, last in lasts.items() if lows[number] <= last < highs[number]}
         with contextlib.closing(self.reader(lasts)) as reader:
             for message in read_to(reader, {number: last + 1 for number, last in lasts.items()}):
@@ -163,18 +188,12 @@ class Group:
         self.require_no_compaction()
         self.topic_id = self.read_topic_id()
         lows = self.offsets_at(OffsetSpec.earliest())
-        names = self.names_of_kafka()
-        known = set(self.sign_of_start.read_text().split() if self.sign_of_start.exists() else ())
         if not self.committed(self.name):
-            self.begin(lows, had_begun=bool(names & known))
-        try:
-            with self.sign_of_start.open("a") as sign:
-                sign.writelines(f"{name}\n" for name in sorted(names - known))
-        except OSError as error:
-            log(f"if Kafka drops the group's offsets, it will start again from the first message: {error}")
+            self.begin(lows)
         places = self.committed(self.name)
         offsets = {each.partition: each.offset for each in places}
-        if rewritten := {number: lows[number] for number in self.rewritten(places)}:
+        traces = {each.partition: each.metadata for each in places}
+        if rewritten := {number: lows[number] for number in self.rewritten(traces)}:
             cause = f"partition {min(rewritten)} has other messages than were read in it"
             self.accept("reset", rewritten, f"{cause}: the topic was made again, or a broker lost its last messages")
         if added := {number: 0 for number in lows if number not in offsets}:
@@ -188,12 +207,20 @@ class Group:
             self.accept("expired", gone, f"{cause}, and the next to read is {offsets[number]}")
         if self.options.accept:
             stop(f"there is nothing for --accept {self.options.accept} to do. Start without it.")
+        if any(offsets.values()):
+            self.leave_signs([])
         return len(lows)
 
-    def begin(self, lows, had_begun):
-        if had_begun:
+    def begin(self, lows):
+        signs = set(self.reach.signs(self.feed))
+        if signs.intersection(self.signs_of_kafka()):
+            if self.committed(self.name):
+                return  # Another consumer has begun meanwhile.
             cause = "Kafka has dropped the group's offsets: the topic was made again, or nobody read it for a week"
             self.accept("reset", lows, cause)
+        if signs and self.has_any(signs, lows):
+            cause = "this topic has messages that were read in another Kafka, as a mirror does, and no offsets for the group"
+            self.accept("reset", lows, f"{cause} {self.name}. Set them, or else it must read them all again")
         # A member that reads this topic has committed before it joined.
         if self.has_members(self.name) and not self.committed(self.name):
             stop(f"the group {self.name} is reading another topic. Give each topic a --group of its own.")
@@ -330,7 +357,6 @@ class Copier:
         self.partition_count = group.prepare()
         self.next_offsets = {}  # Of this member's partitions.
         self.traces = {}  # The metadata of their committed offsets.
-        self.unchecked = []  # Those offsets, until it has seen that they still fit the topic.
         # A mark that was read before any other consumer could take its partitions.
         self.mark = self.read_mark()
         self.backlog = Backlog(group) if self.partition_count > 1 and not options.unordered else None
@@ -362,17 +388,17 @@ class Copier:
         places = checked(consumer.committed(partitions, timeout=60)) if partitions else []
         self.next_offsets = {each.partition: each.offset for each in places}
         self.traces = {each.partition: each.metadata for each in places}
-        self.unchecked = places
 
     def save(self, messages):
-        if self.unchecked and self.group.rewritten(self.unchecked):
-            raise kafka.KafkaException("a partition has other messages than its last consumer read")
-        self.unchecked = []
+        # After every poll, since a broker may have lost its last messages, and given their offsets to others.
+        if self.group.rewritten({each.partition(): self.traces.get(each.partition()) for each in messages}):
+            raise kafka.KafkaException("a partition has other messages than were read in it")
         changes = list(self.changes_of(messages))
         if self.backlog:
             self.backlog.require_order(changes)
         for day, rows in batches_of(change for change, _ in changes):
             self.save_batch(day, rows, messages)
+        self.group.note_read([message for _, message in changes])
 
     def save_batch(self, day, rows, messages):
         """Leaves out a row only for a fault of its own."""
@@ -531,7 +557,7 @@ if __name__ == "__main__":
     reach = Reach.in_folder(options.folder)
     cluster = reach.fence()["cluster"]
     while True:
-        group = Group(options, cluster)
+        group = Group(reach, options, cluster)
         try:
             with contextlib.closing(Copier(reach, group, options)) as copier:
                 copier.run()

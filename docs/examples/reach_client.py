@@ -102,6 +102,18 @@ class Reach:
             self.change(f"/v1/batches?load={load}", body.getvalue(), {"Content-Type": "text/csv"})
         return self.change(f"/v1/loads/{load}/commit?allow_shrink={json.dumps(allow_shrink)}", "", {})
 
+    def leave_signs(self, feed, signs):
+        """Has the cluster keep some short words for a connector, which outlast the connector's own state."""
+        self.post(f"/v1/feeds/{feed}", json.dumps({"signs": list(signs)}), {})
+
+    def signs(self, feed):
+        try:
+            return self.call(f"/v1/feeds/{feed}", None, {})["signs"]
+        except Refused as refusal:
+            if refusal.status != 404:
+                raise
+            return []  # A cluster keeps none while it has a gateway of 0.7.0.
+
     def snapshot(self):
         """The newest snapshot. Note it before a change that you may want to revert."""
         return self.call("/v1/snapshot", None, {})["snapshot"]

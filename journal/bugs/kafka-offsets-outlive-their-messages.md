@@ -14,7 +14,7 @@
 | Kafka drops an idle group's offsets, and the replay brings deleted segments back | It stops, if a file in its folder shows that the group had begun. |
 | Times in seconds make every add expire | It logs each batch's `expired`. |
 
-Kafka leaves no sign of a dropped group. Asking every new group for `--from-start` would not help, since the option would stay in a service's command line. Old messages are no sign either, as a backfill has them. So a consumer whose folder is not kept still starts again.
+Kafka leaves no sign of a dropped group. Asking every new group for `--from-start` would not help, since the option would stay in a service's command line. Old messages are no sign either, as a backfill has them. The file was later replaced by [signs in the cluster](kafka-consumer-replays-a-mirror.md).
 
 All three were then shown with a real broker, by a second test of the connectors. That also found that a second topic's consumer, in a group that was in use, failed its first commit for ever. It now stops, and asks for a `--group`.
 

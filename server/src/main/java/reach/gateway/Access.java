@@ -35,6 +35,8 @@ record Access(FoundingToken foundingToken, IssuedSecrets tags, Authenticator tok
           "POST /v1/deletions",
           "POST /v1/reverts",
           "POST /v1/details",
+          "GET /v1/feeds/{name}",
+          "POST /v1/feeds/{name}",
           "POST /v1/plans",
           "POST /v1/reach",
           "GET /v1/segments",

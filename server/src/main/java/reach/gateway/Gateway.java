@@ -185,6 +185,9 @@ public final class Gateway implements AutoCloseable {
     router.add(GET, "/v1/expiry", OPERATE, queue, expiry::list);
     router.add(POST, "/v1/expiry", OPERATE, queue, expiry::set);
 
+    var feeds = new FeedRoutes(backend);
+    router.add(GET, "/v1/feeds/{name}", PRODUCE, queue, feeds::show);
+    router.add(POST, "/v1/feeds/{name}", PRODUCE, queue, feeds::note);
     var pins = new PinRoutes(backend, config);
     router.add(GET, "/v1/pin-period", READ, queue, pins::show);
     router.add(POST, "/v1/pin-period", OPERATE, queue, pins::set);

@@ -15,6 +15,7 @@ import reach.manifest.ManifestReader.ActiveSpec;
 /// @param load what a [Command.Judge] found in its load
 /// @param digests what a [Command.ReadDigests] found
 /// @param expiry what a [Command.ReadExpiry] found
+/// @param signs what a [Command.ReadFeed] found
 /// @param unusedThrough see [ManifestReader.Head]
 /// @param describedAt likewise
 /// @param view present when the sender's is older
@@ -26,6 +27,7 @@ public record Outcome(
     @Nullable LoadContents load,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestSettings digests,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Expiry expiry,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> signs,
     Progress progress,
     List<ActiveSpec> specs,
     long unusedThrough,

@@ -66,9 +66,11 @@ class AccessTest extends WithGateway {
   void rolesMayDoOnlyTheirOwnJobs() {
     assertThat(forbiddenTo("operator")).isEmpty();
     assertThat(forbiddenTo("planner"))
-        .hasSize(OPERATORS_ONLY.size() + 6)
+        .hasSize(OPERATORS_ONLY.size() + 8)
         .containsAll(OPERATORS_ONLY)
         .contains(
+            "GET /v1/feeds/{name}",
+            "POST /v1/feeds/{name}",
             "POST /v1/batches",
             "POST /v1/details",
             "POST /v1/loads",

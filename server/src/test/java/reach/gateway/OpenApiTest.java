@@ -47,6 +47,7 @@ class OpenApiTest extends WithGateway {
     assertDescribes(schema("LoadRequest"), LoadRoutes.OPENING);
     assertDescribes(schema("Revert"), RevertRoute.REVERT);
     assertDescribes(schema("PinPeriodChange"), PinRoutes.PERIOD);
+    assertDescribes(schema("FeedSigns"), FeedRoutes.NOTE);
     assertDescribes(schema("Deletion"), DeletionRoute.DELETION);
     assertDescribes(schema("ErasureRequest"), ErasureRoutes.ERASURE);
     assertDescribes(schema("BackupRequest"), BackupRoutes.BACKUP);

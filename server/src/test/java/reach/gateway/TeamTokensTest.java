@@ -22,6 +22,7 @@ import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Shape;
 import reach.manifest.Token;
 import reach.manifest.client.Administration;
+import reach.wire.FormatLevel;
 import tools.jackson.databind.JsonNode;
 
 /// Tokens with prefixes, at the gateway. `TeamsIT` has what the solver answers them.
@@ -53,6 +54,8 @@ class TeamTokensTest extends WithGateway {
       List.of(
           "POST /v1/batches",
           "POST /v1/details",
+          "GET /v1/feeds/{name}",
+          "POST /v1/feeds/{name}",
           "POST /v1/loads",
           "GET /v1/loads/{id}",
           "POST /v1/loads/{id}/commit",
@@ -169,6 +172,19 @@ class TeamTokensTest extends WithGateway {
         .doesNotContain("zenith");
     problem(call("GET /v1/loads/" + load, token, ""), 403);
     json(call("DELETE /v1/loads/" + load, token, ""), 200);
+  }
+
+  @Test
+  void aFeedsSignsAreKeptFromTheUpgradeOnAndSharedOnlyUnderTheSamePrefixes() {
+    String token = team("producer");
+    problem(call("POST /v1/feeds/f", token, "{'signs':['a']}"), 409);
+    assertThat(json(call("GET /v1/feeds/f", token, ""), 200).get("signs")).isEmpty();
+
+    FormatLevel.learn(FormatLevel.SECOND);
+    problem(call("POST /v1/feeds/f", token, "{'signs':['a b']}"), 400);
+    json(call("POST /v1/feeds/f", token, "{'signs':['a']}"), 200);
+    assertThat(json(call("GET /v1/feeds/f", team("producer"), ""), 200).get("signs")).hasSize(1);
+    assertThat(json(server.get("/v1/feeds/f"), 200).get("signs")).isEmpty();
   }
 
   @Test

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -26,8 +25,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 import reach.api.TokenRequest;
 import reach.base.Json;
 import reach.client.ReachClient;
@@ -42,9 +39,6 @@ class KafkaConsumerIT extends WithCluster {
   private URI gateway;
   private String cluster;
   private String token;
-
-  /// Whether each consumer has the last one's folder, as on one machine.
-  private boolean keepsFolder;
 
   /// The broker's folder, from `temp`. Each spelling is another address.
   private String address = "";
@@ -140,8 +134,18 @@ class KafkaConsumerIT extends WithCluster {
     assertThat(count("s")).isEqualTo(4);
 
     Files.delete(offsets());
+    assertThat(refusal("--from-start")).contains("dropped the group's offsets");
+    accept("reset");
     copyThrough("3 0", "--from-start");
     assertThat(count("s")).isEqualTo(5);
+  }
+
+  @Test
+  void aTopicThatAnotherClusterHasReadIsReadFromItsStartOnRequest() throws Exception {
+    publish(0, message("s", "read", "add"), message("s", "new", "add"));
+    Files.writeString(temp.resolve("offsets/reach.old"), "1");
+    copyThrough("2", "--from-start");
+    assertThat(count("s")).isEqualTo(4);
   }
 
   @Test
@@ -208,6 +212,7 @@ class KafkaConsumerIT extends WithCluster {
     accept("partitions");
     assertThat(refusal()).contains("no order", "--unordered");
     Files.delete(offsets());
+    accept("reset");
     assertThat(refusal()).contains("no order", "--unordered");
     assertThat(count("s")).isEqualTo(3);
     copyThrough("2 1", "--unordered");
@@ -265,8 +270,11 @@ class KafkaConsumerIT extends WithCluster {
     copyThrough("9");
     assertThat(count("emails")).isEqualTo(2);
 
-    run("digests", "--length", 36, "--case", "as_written", "--force").succeeded();
+    // A consumer that folded them, or left the option out, would get past this.
     publish(0, message("apart", LOWER + 1, "add"), message("apart", UPPER + 1, "add"));
+    assertThat(refusal("--verbatim-ids")).contains("is not folded").doesNotContain("skipped");
+    assertThat(committed()).isEqualTo("9");
+    run("digests", "--length", 36, "--case", "as_written", "--force").succeeded();
     copyThrough("11", "--verbatim-ids");
     assertThat(count("apart")).isEqualTo(2);
   }
@@ -290,7 +298,6 @@ class KafkaConsumerIT extends WithCluster {
 
   @Test
   void aTopicThatIsMadeAgainOrLosesItsEndOrItsOffsetsStopsIt() throws Exception {
-    keepsFolder = true;
     publish(0, message("t", "a", "add"));
     Process running = consumer(gateway);
     awaitOffsets("1");
@@ -343,7 +350,6 @@ class KafkaConsumerIT extends WithCluster {
 
   @Test
   void aSecondKafkaBeginsAnewButNotOneThatWasRebuiltOrHasMoved() throws Exception {
-    keepsFolder = true;
     publish(0, message("t", "a", "add"));
     copyThrough("1");
     Files.delete(offsets());
@@ -389,9 +395,6 @@ class KafkaConsumerIT extends WithCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Kafka keeps no sign of a dropped group",
-      withExceptions = MultipleFailuresError.class)
   void aConsumerThatHasLostItsFolderAndItsOffsetsUndoesNoDeletion() throws Exception {
     publish(0, message("s", "a", "add"));
     copyThrough("1");
@@ -399,14 +402,37 @@ class KafkaConsumerIT extends WithCluster {
     Files.delete(offsets());
     publish(0, message("s", "b", "add"));
 
-    Process again = consumer(gateway);
-    await()
-        .atMost(WAIT)
-        .ignoreExceptionsInstanceOf(IOException.class)
-        .until(() -> !again.isAlive() || committed().equals("2"));
+    assertThat(refusal()).contains("dropped the group's offsets");
     ingest("s");
-    var households = count("s");
-    assertSoftly(promise -> promise.assertThat(households).isLessThan(4));
+    assertThat(count("s")).isEqualTo(2);
+  }
+
+  @Test
+  void aMirrorIsNotReadFromItsStartButFromOffsetsThatAreSet() throws Exception {
+    publish(0, message("s", "a", "add"));
+    copyThrough("1");
+    run("delete", "s").succeeded();
+
+    Files.delete(offsets());
+    Files.writeString(temp.resolve("host"), "west");
+    Files.writeString(temp.resolve("id"), "second");
+    address = ".";
+    publish(0, message("s", "b", "add"));
+    assertThat(refusal()).contains("mirror", "--accept reset");
+
+    Files.writeString(offsets(), "1");
+    copyThrough("2");
+    assertThat(count("s")).isEqualTo(1);
+  }
+
+  @Test
+  void aRunningConsumerSeesThatItsLastOffsetsWentToOtherMessages() throws Exception {
+    publish(0, message("t", "a", "add"), message("t", "b", "add"));
+    Process running = consumer(gateway);
+    awaitOffsets("2");
+    rewrite(message("t", "a", "add"), message("t", "a", "remove"), message("t", "c", "add"));
+    assertThat(refusalOf(running)).contains("other messages than were read", "--accept reset");
+    assertThat(committed()).isEqualTo("2");
   }
 
   private void rewrite(String... messages) throws IOException {
@@ -477,10 +503,7 @@ class KafkaConsumerIT extends WithCluster {
   }
 
   private Process consumer(URI url, String... options) throws Exception {
-    Path folder =
-        keepsFolder
-            ? Files.createDirectories(temp.resolve("kept"))
-            : Files.createTempDirectory(temp, "consumer");
+    Path folder = Files.createTempDirectory(temp, "consumer");
     Files.write(folder.resolve("cluster.json"), Json.write(Map.of("urls", List.of(url))));
     Files.writeString(folder.resolve("token"), token);
     Path program = Outcome.LAUNCHER.resolveSibling("docs/examples/kafka_consumer.py");

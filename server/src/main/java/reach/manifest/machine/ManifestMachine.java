@@ -90,11 +90,12 @@ public final class ManifestMachine implements StateMachine {
       List<Verdict> verdicts,
       @Nullable LoadContents load,
       @Nullable DigestSettings digests,
-      @Nullable Expiry expiry) {
+      @Nullable Expiry expiry,
+      @Nullable List<String> signs) {
     static final Result NONE = of(0);
 
     Result(long number, List<Verdict> verdicts, @Nullable LoadContents load) {
-      this(number, verdicts, load, null, null);
+      this(number, verdicts, load, null, null, null);
     }
 
     static Result of(long number) {
@@ -116,6 +117,7 @@ public final class ManifestMachine implements StateMachine {
   private TreeMap<String, Command.BootRequest> grantedBoots = new TreeMap<>();
   private TreeMap<String, Long> householdLimits = new TreeMap<>();
   private TreeMap<String, Integer> levels = new TreeMap<>();
+  private FeedSigns feeds = new FeedSigns(Map.of());
   private long epoch;
   private long unusedThrough;
   private long describedAt;
@@ -275,6 +277,7 @@ public final class ManifestMachine implements StateMachine {
             result.load(),
             result.digests(),
             result.expiry(),
+            result.signs(),
             progress(),
             timeline.specs(),
             unusedThrough,
@@ -344,7 +347,8 @@ public final class ManifestMachine implements StateMachine {
         requests.erasures().markPurged(through);
       }
       case Command.ReadExpiry(long known) -> {
-        return new Result(0, List.of(), null, null, expiry.fingerprint() == known ? null : expiry);
+        return new Result(
+            0, List.of(), null, null, expiry.fingerprint() == known ? null : expiry, null);
       }
       case Command.SetDate(int from, int to) -> {
         if (from == expiry.today() && to != from) {
@@ -360,7 +364,7 @@ public final class ManifestMachine implements StateMachine {
       }
       case Command.ReadDigests() -> {
         return new Result(
-            mayHaveErased() ? 0 : 1, List.of(), null, requests.digests().settings(), null);
+            mayHaveErased() ? 0 : 1, List.of(), null, requests.digests().settings(), null, null);
       }
       case Command.SetDigestCase(var setting, var replacing) ->
           requests
@@ -385,6 +389,10 @@ public final class ManifestMachine implements StateMachine {
       }
       case Command.ReadLastErasure() -> {
         return Result.of(requests.erasures().newest());
+      }
+      case Command.NoteFeed(String feed, List<String> signs) -> feeds.note(feed, signs);
+      case Command.ReadFeed(String feed) -> {
+        return new Result(0, List.of(), null, null, null, feeds.of(feed));
       }
       case Command.ReadPurged() -> {
         return Result.of(requests.erasures().purgedThrough());
@@ -796,6 +804,7 @@ public final class ManifestMachine implements StateMachine {
             new TreeMap<>(householdLimits),
             new TreeMap<>(levels),
             List.copyOf(backupFolders),
+            feeds.stored(),
             requests.digests().stored(),
             describedAt == 0 ? null : describedAt,
             expiry.equals(Expiry.NONE) ? null : expiry,
@@ -821,6 +830,7 @@ public final class ManifestMachine implements StateMachine {
     requests
         .loads()
         .restorePrefixes(Objects.requireNonNullElse(saved.fields().loadPrefixes(), Map.of()));
+    feeds = new FeedSigns(Objects.requireNonNullElse(saved.fields().feeds(), Map.of()));
     epoch = saved.fields().epoch();
     boots = saved.fields().boots();
     grantedBoots = Objects.requireNonNullElseGet(saved.fields().grantedBoots(), TreeMap::new);

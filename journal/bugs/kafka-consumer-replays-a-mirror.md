@@ -1,0 +1,15 @@
+# A Kafka consumer replayed a mirror, or a topic whose offsets and folder were lost
+
+**Found by** a review of the earlier fixes.
+
+**How it showed.** The consumer read the topic from its start, and brought back a segment that had been deleted since.
+
+**Cause.** Only a file in its folder told dropped offsets from a new group. That knew a Kafka by its addresses and the topic's ID, and a mirror has other ones.
+
+**Fix.** The cluster outlives both, so its catalog now keeps those signs under `/v1/feeds`, at level 8, and the file is gone. The signs also have hashes of some messages. A new group in an unknown Kafka looks through the topic for them, and stops if it finds one.
+
+**Options that lost.** Stopping wherever the cluster knows the topic's segments would stop every first start after an initial load. A marker among the segments' names would need no new format, but a team's token may not name one. Times alone cannot tell a mirror from a second region's backlog.
+
+**Cost.** An entry in the catalog's log every ten minutes. A second Kafka's topic is read once more at its first start, and needs `--accept reset` if it happens to hold a sampled message. A mirror that has none of the sampled messages still passes for a new topic.
+
+**Tests.** `KafkaConsumerIT.aConsumerThatHasLostItsFolderAndItsOffsetsUndoesNoDeletion` and `aMirrorIsNotReadFromItsStartButFromOffsetsThatAreSet`, and `FeedSignsTest`.

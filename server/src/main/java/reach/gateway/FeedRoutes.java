@@ -1,0 +1,67 @@
+package reach.gateway;
+
+import static java.util.Objects.requireNonNull;
+import static reach.base.Checks.require;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Secrets;
+import reach.gateway.JsonBody.Fields;
+import reach.manifest.Command;
+import reach.wire.FormatLevel;
+
+/// Serves `/v1/feeds`, where a connector leaves signs of what it has read. They change no answer,
+/// and a repeated or late note only adds them again, so it takes no key or fence.
+record FeedRoutes(Backend backend) {
+  static final Fields NOTE = new Fields(Map.of("signs", new JsonBody.Filter()));
+
+  private static final Pattern WORD = Pattern.compile("[\\w-]{1,32}");
+
+  record Signs(List<String> signs) {}
+
+  Reply show(Exchange exchange) {
+    var read = new Command.ReadFeed(feed(exchange));
+    return Reply.ok(
+        new Signs(
+            keepsSigns(exchange)
+                ? requireNonNull(backend.manifest().submit(read, exchange.deadline()).signs())
+                : List.of()));
+  }
+
+  Reply note(Exchange exchange) throws IOException {
+    String feed = feed(exchange);
+    List<String> signs = exchange.readJson(NOTE).ids("signs");
+    require(!signs.isEmpty(), "signs must list at least one");
+    signs.forEach(sign -> requireWord("a sign", sign));
+    if (!keepsSigns(exchange)) {
+      throw new Refusal(Reason.CONFLICT, "the cluster keeps no signs until `reach upgrade`");
+    }
+    var _ = backend.manifest().submit(new Command.NoteFeed(feed, signs), exchange.deadline());
+    return Reply.ok(new Signs(signs));
+  }
+
+  /// Asks the catalog first, or a gateway that has not heard of the upgrade would find no signs.
+  private boolean keepsSigns(Exchange exchange) {
+    var _ = backend.manifest().submit(new Command.Read(), exchange.deadline());
+    return FormatLevel.current() >= FormatLevel.SECOND;
+  }
+
+  /// Tokens with the same prefixes share their feeds, so that one can follow another.
+  private static String feed(Exchange exchange) {
+    String name = exchange.context().pathParam("name");
+    requireWord("a feed's name", name);
+    var prefixes = new TreeSet<>(exchange.caller().scope().prefixes());
+    return Secrets.derive(name, String.join("\n", prefixes));
+  }
+
+  private static void requireWord(String what, String word) {
+    require(
+        WORD.matcher(word).matches(),
+        what + " has 1 to 32 letters, digits, dashes or underscores, got " + Limits.quoted(word));
+  }
+}
