@@ -6,10 +6,12 @@
 
 **Cause.** Only hexadecimal IDs counted as digests.
 
-**Fix.** A gateway lists padded Base64 of a hash's size under length 44, and refuses a batch that would first bring the two forms together. Decoding was rejected, since clusters already hold fingerprints of the Base64 text. The rule is in the gateway, so voters of both releases judge alike.
+**Fix.** Where both forms may be in use, a gateway asks the shards for the other form of a batch's first 2,000 digests, and refuses the batch if they know one. Decoding was rejected, since clusters already hold fingerprints of the Base64 text. The rule is in the gateway, so voters of both releases judge alike.
 
-**Cost.** A cluster with both kinds of feed needs `reach digests --length 44 --case lower` once.
+**Failed try.** At first any Base64 beside any hexadecimal digest was refused. That stopped sound feeds of 0.7.0, such as UID2 beside hashed addresses, unless an operator acted before the upgrade.
 
-**Tests.** `DigestCaseTest.digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed`, and its reverse.
+**Cost.** In a cluster with both kinds of feed, their batches wait for the shards, until `reach digests --length 44 --case lower`. After 3 s they pass, so that a group that is down stops no feed.
+
+**Tests.** `DigestCaseTest.digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed`, its reverse, and `feedsInTheTwoFormsNeedNoSettingUntilTheyShareAHousehold`.
 
 **What is left.** Base64 with no padding looks like any random ID. The very first batches of each form can pass together, as can those of one open load.

@@ -12,4 +12,4 @@
 
 **Tests.** `DigestCaseTest.aVerbatimBatchIsNotFoldedAndNeedsACaseThatKeepsItsSpelling`.
 
-**What is left.** Two hashes of one length, or two salts, give bytes that no test can tell from more households under one hash. Refusing a feed that overlaps nobody would refuse every new provider (`aSecondHashOfTheSameLengthIsRefused`, expected to fail).
+**What is left.** Two hashes of one length, or two salts, give bytes that no test can tell from more households under one hash. Both are uniform random bytes, and linking them would mean inverting the hash. Refusing a feed that overlaps nobody would refuse every new provider (`aSecondHashOfTheSameLengthIsRefused`, expected to fail).

@@ -47,4 +47,13 @@ public record DigestCases(long bits) {
   public DigestCases union(DigestCases other) {
     return new DigestCases(bits | other.bits);
   }
+
+  /// Those of MD5, SHA-1 and the four sizes of SHA-2 and SHA-3. One email has a digest of each. IDs
+  /// of other lengths, such as UUIDs, are not different hashes of the same thing.
+  public static boolean isHashLength(int length) {
+    return switch (length) {
+      case 32, 40, 56, 64, 96, 128 -> true;
+      default -> false;
+    };
+  }
 }

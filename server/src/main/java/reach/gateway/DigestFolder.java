@@ -1,11 +1,12 @@
 package reach.gateway;
 
-import static reach.base.Checks.require;
+import static reach.gateway.OtherEncodings.BASE64;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
 import reach.base.DigestCases;
@@ -13,14 +14,12 @@ import reach.base.IdRules;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.manifest.DigestUse;
+import reach.sketch.Household;
 import reach.wire.FormatLevel;
 
 /// Puts one batch's digests and UUIDs in the cluster's case, and notes what it did, so that the
 /// catalog can refuse the batch if the settings have changed meanwhile. Not thread-safe.
 final class DigestFolder {
-  /// The length under which the settings list all digests in Base64. It is that of SHA-256.
-  private static final int BASE64 = 44;
-
   private final boolean verbatim;
   private final Supplier<DigestSettings> readSettings;
   private DigestSettings settings;
@@ -38,7 +37,10 @@ final class DigestFolder {
   /// The cases of a verbatim batch's adds.
   private long unfolded;
 
-  private boolean addsBase64;
+  /// The lengths whose digests may be stored in Base64 too.
+  private long rivalled;
+
+  private final OtherEncodings encodings = new OtherEncodings();
   private long lookAlikes;
   private final OtherSpellings spellings = new OtherSpellings();
 
@@ -55,7 +57,9 @@ final class DigestFolder {
   void fold(byte[] bytes, int from, int length, boolean removes) {
     int written = IdRules.digestCase(bytes, from, length);
     if (written == 0) {
-      addsBase64 = addsBase64 || (!removes && IdRules.isBase64Digest(bytes, from, length));
+      if (!removes && IdRules.isBase64Digest(bytes, from, length)) {
+        encodings.addBase64(bytes, from, length);
+      }
       return;
     }
     int shift = DigestCases.shiftOf(length);
@@ -65,6 +69,9 @@ final class DigestFolder {
     }
     if (!removes && (checked >>> shift & 1) != 0) {
       spellings.add(bytes, from, length, targets[kind] > 1 ? targets[kind] - 1 : written);
+    }
+    if (!removes && (rivalled >>> shift & 1) != 0 && showsItsLength(bytes, from, length)) {
+      encodings.addHex(bytes, from, length);
     }
     if (verbatim && !removes) {
       unfolded |= (long) written << shift;
@@ -82,12 +89,14 @@ final class DigestFolder {
   }
 
   /// Refuses a batch that the catalog would, before its segments use up names.
-  DigestUse finish() {
-    if (addsBase64) {
-      added |= 1L << DigestCases.shiftOf(BASE64);
+  ///
+  /// @param knownAmong asks the shards about some distinct households
+  DigestUse finish(Function<List<Household>, Set<Household>> knownAmong) {
+    if (encodings.hasBase64()) {
+      lookAlikes |= 1L << DigestCases.shiftOf(BASE64);
     }
     if (!settingsAreFresh
-        && ((addsBase64 && !settings.lists(BASE64)) || secondCase().isPresent())) {
+        && ((encodings.hasBase64() && !settings.lists(BASE64)) || secondCase().isPresent())) {
       settings = readSettings.get();
     }
     var use =
@@ -100,24 +109,9 @@ final class DigestFolder {
                 ? null
                 : new DigestCases(lookAlikes));
     var _ = use.judge(settings).orRefuse();
-    refuseSecondEncoding(use.added());
     secondCase().ifPresent(this::refuseSecondCase);
+    encodings.check(settings, knownAmong);
     return use;
-  }
-
-  private void refuseSecondEncoding(DigestCases adds) {
-    List<Integer> listed = settings.lengths().stream().map(DigestSettings.Length::length).toList();
-    require(
-        hasBothEncodings(listed)
-            || settings.otherLengths() == DigestCase.UNKNOWN
-            || !hasBothEncodings(Stream.concat(listed.stream(), adds.lengths().stream()).toList()),
-        "this would put digests in Base64 beside hexadecimal ones, and a household that is written in two ways counts twice;"
-            + " write every source in one way, or if they share no households, have an operator run"
-            + " `reach digests --length N --case lower` for the new kind, where N is 44 for any Base64");
-  }
-
-  private static boolean hasBothEncodings(List<Integer> lengths) {
-    return lengths.contains(BASE64) && lengths.stream().anyMatch(DigestUse::isHashLength);
   }
 
   /// A length of which a verbatim batch adds a spelling that any other batch would fold.
@@ -151,6 +145,9 @@ final class DigestFolder {
       settings = readSettings.get();
       settingsAreFresh = true;
     }
+    if (DigestCases.isHashLength(length) && OtherEncodings.mayMeetBase64(length, settings)) {
+      rivalled |= 1L << DigestCases.shiftOf(length);
+    }
     if (verbatim) {
       return 0;
     }
@@ -180,7 +177,7 @@ final class DigestFolder {
   /// suffix. It must not pass for the cluster's first kind of hash, or for a second.
   private static boolean showsItsLength(byte[] bytes, int from, int length) {
     int rounded = DigestCases.rounded(length);
-    if (!DigestUse.isHashLength(rounded)) {
+    if (!DigestCases.isHashLength(rounded)) {
       return true;
     }
     for (int at = from; at < from + length; at++) {

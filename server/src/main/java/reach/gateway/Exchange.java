@@ -402,10 +402,10 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
           throw new Refusal(
               Reason.OVERLOADED, "the upload was too slow while others waited for room");
         }
-        // A stall is the network's fault, so the same request may succeed.
-        throw e.getCause() instanceof TimeoutException
-            ? new Refusal(Reason.UNAVAILABLE, "the upload stalled before its end; send it again")
-            : new Refusal(Reason.MALFORMED, "the upload was cut off before its end");
+        // The network may be at fault, and a final refusal would speak for the other copies too.
+        String fault = e.getCause() instanceof TimeoutException ? "stalled" : "was cut off";
+        throw new Refusal(
+            Reason.UNAVAILABLE, "the upload " + fault + " before its end; send it again");
       } finally {
         lag.endTransfer(Math.max(0, count));
       }

@@ -9,9 +9,11 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -63,6 +65,7 @@ final class Ingest {
           .toArray(String[]::new);
 
   private static final int UNREAD = -1;
+  private static final Duration LOOKING_TIME = Duration.ofSeconds(3);
 
   /// What curl and Python's urllib call a body that their user has not labelled.
   private static final String UNLABELLED = "application/x-www-form-urlencoded";
@@ -135,7 +138,7 @@ final class Ingest {
       sliced =
           exchange.parse(expectedBytes, () -> read(exchange, expectedRows, idempotency, rows, day));
     } catch (Refusal refusal) {
-      // A fault of the body itself is found in every copy.
+      // A body that was not read to its end has no digest to settle by.
       if (rows.get() == UNREAD) {
         throw refusal;
       }
@@ -274,7 +277,9 @@ final class Ingest {
             exchange.read(
                 Limits.BATCH_BYTES,
                 turn::over,
-                csv -> BatchCsv.read(idempotency.digesting(csv), rules, scope, prefix, guard)));
+                csv ->
+                    BatchCsv.read(
+                        idempotency.digesting(csv), rules, scope, prefix, guard, rows::set)));
       } finally {
         turn.give();
       }
@@ -282,7 +287,7 @@ final class Ingest {
       if (!manySegments) {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
-      DigestUse use = digests.finish();
+      DigestUse use = digests.finish(asked -> knownIfAnswered(asked, deadline));
       followErasures(digests.spellings(), use, exchange);
       PairBatch pairs = batch.finish(deadline);
       Sliced sliced =
@@ -294,6 +299,17 @@ final class Ingest {
                   day)
               : staged(pairs, load, idempotency, day);
       return new Sliced(sliced.parts(), sliced.request().with(use), rows.get(), day);
+    }
+  }
+
+  /// Batches are taken while a group has no replica, so a guard against a mistake must not stop
+  /// them. Every later batch of that feed is looked at too.
+  private Set<Household> knownIfAnswered(List<Household> households, Deadline deadline) {
+    Deadline soon = deadline.atMost(LOOKING_TIME);
+    try {
+      return backend.queries().known(households, backend.manifest().head(soon).snapshot(), soon);
+    } catch (Refusal _) {
+      return Set.of();
     }
   }
 

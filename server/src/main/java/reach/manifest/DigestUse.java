@@ -7,7 +7,6 @@ import static reach.base.DigestCases.UPPER;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestCase;
@@ -36,14 +35,6 @@ public record DigestUse(
 
   public static final String JUST_SET =
       "the case of the cluster's digests has just been set; send this again";
-
-  /// Those of MD5, SHA-1 and the four sizes of SHA-2 and SHA-3. One email has a digest of each. IDs
-  /// of other lengths, such as UUIDs, are not different hashes of the same thing.
-  private static final Set<Integer> HASH_LENGTHS = Set.of(32, 40, 56, 64, 96, 128);
-
-  public static boolean isHashLength(int length) {
-    return HASH_LENGTHS.contains(length);
-  }
 
   /// The cases in which a setting takes digests without changing them.
   public static int keptBy(DigestCase setting) {
@@ -105,7 +96,7 @@ public record DigestUse(
         Stream.concat(
                 settings.lengths().stream().map(DigestSettings.Length::length),
                 added.lengths().stream())
-            .filter(DigestUse::isHashLength)
+            .filter(DigestCases::isHashLength)
             .distinct()
             .toList();
     if (hashes.size() < 2

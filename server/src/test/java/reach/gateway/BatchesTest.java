@@ -122,10 +122,20 @@ class BatchesTest extends WithGateway {
       try (socket) {
         socket.shutdownOutput();
         assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-            .startsWith("HTTP/1.1 400");
+            .startsWith("HTTP/1.1 503")
+            .contains("cut off");
       }
     }
     server.assertNothingSaved();
+  }
+
+  @Test
+  void aRequestCutOffInItsHeadersGetsNoFinalRefusal() throws IOException {
+    try (Socket socket = server.raw("POST /v1/batches HTTP/1.1\r\nHost: x\r\nAuthoriz")) {
+      socket.shutdownOutput();
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .doesNotStartWith("HTTP/1.1 4");
+    }
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -34,6 +35,7 @@ import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.runtime.Versioned;
 import reach.sketch.Household;
+import reach.wire.FormatLevel;
 
 /// The case and the lengths of digests, in new clusters and in those of earlier releases.
 class DigestCaseTest extends WithGateway {
@@ -91,6 +93,7 @@ class DigestCaseTest extends WithGateway {
   @Test
   void digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed() {
     json(add("", DIGEST), 200);
+    server.knownAt = _ -> Set.of(Household.of(DIGEST));
     assertThat(problem(add("", BASE64), 400)).contains("Base64", "reach digests");
     json(remove(BASE64), 200);
     json(set(44, "lower"), 200);
@@ -101,9 +104,26 @@ class DigestCaseTest extends WithGateway {
   void hexadecimalDigestsGoBesideOnesInBase64OnlyOnceTheyAreAllowed() {
     problem(add("", BASE64, DIGEST), 400);
     json(add("", BASE64, DEVICE), 200);
+    server.knownAt = _ -> Set.of(Household.of(BASE64));
     assertThat(problem(add("", DIGEST), 400)).contains("Base64");
-    json(set(64, "lower"), 200);
+    json(set(44, "lower"), 200);
     json(add("", DIGEST), 200);
+  }
+
+  @Test
+  void feedsInTheTwoFormsNeedNoSettingUntilTheyShareAHousehold() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    json(add("", BASE64), 200);
+    server.knownAt = _ -> Set.of(Household.of(BASE64));
+    json(add("", "ab".repeat(32)), 200);
+    json(add("", BASE64), 200);
+    assertThat(problem(add("", upper(DIGEST)), 400)).contains("count twice");
+
+    server.knownAt =
+        _ -> {
+          throw new Refusal(Reason.UNAVAILABLE, "a group has no replica");
+        };
+    json(add("", BASE64), 200);
   }
 
   @Test

@@ -232,6 +232,18 @@ class LateCopiesTest extends WithGateway {
   }
 
   @Test
+  void duringAnUpgradeTheCatalogSettlesABatchWithBadRowsSinceOlderGatewaysMayTakeIt() {
+    var catalog = server.machine;
+    byte[] before = catalog.save();
+    String csv = "segment,household\n" + "a,?\n".repeat(1_500);
+    assertThat(problem(server.send(keyed("POST", "/v1/batches", csv)), 400))
+        .contains("first 1,000");
+    assertThat(catalog.save().length)
+        .as("with the key's verdict")
+        .isGreaterThan(before.length + Long.BYTES);
+  }
+
+  @Test
   void aBatchThatLookedSwappedStaysRefusedAndLeavesItsKeyToAnother() {
     String csv =
         IntStream.range(0, 50_000)
