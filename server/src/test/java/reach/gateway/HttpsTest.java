@@ -15,6 +15,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.util.List;
+import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,10 @@ import reach.base.Refusal;
 import reach.client.Connection;
 import reach.client.ReachClient;
 import reach.cluster.Authority;
+import reach.io.s3.S3Clients;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.SdkHttpFullRequest;
+import software.amazon.awssdk.http.SdkHttpMethod;
 
 class HttpsTest extends WithGateway {
   @Override
@@ -39,6 +44,20 @@ class HttpsTest extends WithGateway {
     assertThatThrownBy(() -> snapshot("https://127.0.0.1" + port, stranger))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining("TLS failed");
+  }
+
+  @Test
+  void theClientOfS3TrustsTheAuthorityThatItsVariableNames() throws IOException {
+    String url = "https://127.0.0.1:" + server.gateway.port() + "/healthz";
+    var get = SdkHttpFullRequest.builder().method(SdkHttpMethod.GET).uri(URI.create(url)).build();
+    var request = HttpExecuteRequest.builder().request(get).build();
+    var bundle = Map.of("AWS_CA_BUNDLE", dir.resolve("ca.pem").toString());
+    try (var usual = S3Clients.http(url, Map.of()).build();
+        var trusting = S3Clients.http(url, bundle).build()) {
+      assertThatThrownBy(usual.prepareRequest(request)::call).hasMessageContaining("PKIX");
+      assertThat(trusting.prepareRequest(request).call().httpResponse().statusCode())
+          .isEqualTo(200);
+    }
   }
 
   @Test

@@ -1,7 +1,10 @@
 package reach.io.s3;
 
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import reach.client.Connection;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -30,7 +33,7 @@ public final class S3Clients {
     S3ClientBuilder builder =
         S3Client.builder()
             .defaultsMode(DefaultsMode.STANDARD)
-            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .httpClientBuilder(http(access.endpoint(), System.getenv()))
             .region(Region.of(access.region()))
             .credentialsProvider(
                 StaticCredentialsProvider.create(
@@ -56,5 +59,15 @@ public final class S3Clients {
       builder.endpointOverride(URI.create(access.endpoint())).forcePathStyle(true);
     }
     return builder.dualstackEnabled(false).fipsEnabled(false).build();
+  }
+
+  /// Whom to trust is each machine's own setting, so it does not travel with the keys.
+  public static UrlConnectionHttpClient.Builder http(
+      String endpoint, Map<String, String> environment) {
+    UrlConnectionHttpClient.Builder http = UrlConnectionHttpClient.builder();
+    String bundle = environment.getOrDefault("AWS_CA_BUNDLE", "");
+    return bundle.isEmpty() || endpoint.startsWith("http:")
+        ? http
+        : http.tlsTrustManagersProvider(() -> Connection.alsoTrusting(Path.of(bundle)));
   }
 }
