@@ -8,6 +8,8 @@
 
 **Fix.** At level 8 the gateway also asks which were erased, and gives those as `erased_before`. Both counts share the one figure that the catalog keeps for a replay. Remembering whether an erased household ever had pairs would tell a right repeat from a wrong one, but would keep a fact about people who asked to be forgotten, in every store and backup.
 
-**Cost.** One more round to the shards. A repeat of a right list exits with 1, unless `--allow-unknown` is given.
+**Failed try.** At first every repeat exited with 1, which broke retries and cumulative lists of opt-outs. A repeat now succeeds, and still says that it found nobody. It fails only if its IDs are all addresses, or digests of another length, in a cluster of digests.
 
-**Tests.** `ErasuresTest.anIdThatWasOnlyErasedBeforeIsNotFound`.
+**Cost.** One more round to the shards.
+
+**Tests.** `ErasuresTest.anIdThatWasOnlyErasedBeforeIsNotFound` and `CommandsTest.aRepeatedErasureSucceedsUnlessItsIdsHaveAnotherFormThanTheClusters`.

@@ -7,17 +7,22 @@ import static reach.base.Checks.require;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import reach.api.DigestCase;
+import reach.api.DigestSettings;
 import reach.api.Erasure;
 import reach.api.IdLimits;
+import reach.base.DigestCases;
 import reach.base.Words;
 import reach.client.ReachClient;
 import reach.load.HouseholdFiles;
@@ -29,6 +34,9 @@ import reach.load.LoadReport;
     sortOptions = false,
     abbreviateSynopsis = true)
 public final class EraseCommand implements Callable<Integer> {
+  private static final int ADDRESS = -1;
+  private static final int OTHER_FORM = 0;
+
   @Mixin private ConnectionOptions connection;
 
   @Parameters(
@@ -62,6 +70,9 @@ public final class EraseCommand implements Callable<Integer> {
   private final AtomicLong found = new AtomicLong();
   private final AtomicLong erasedBefore = new AtomicLong();
   private final AtomicLong uncounted = new AtomicLong();
+
+  /// Those of the IDs: the length of a digest, [#ADDRESS] or [#OTHER_FORM].
+  private final Set<Integer> forms = ConcurrentHashMap.newKeySet();
 
   @Override
   public Integer call() {
@@ -103,14 +114,14 @@ public final class EraseCommand implements Callable<Integer> {
         "Erased %s. %s Snapshot %d no longer holds them."
             .formatted(
                 AnswerText.count(report.pairs(), "household"), before.tell(), erasure.snapshot()));
-    int exitCode = reportFound();
+    int exitCode = reportFound(client);
     Terminal.result(
         "To see when they have left the disks, replace the files with --status "
             + erasure.erasure());
     return exitCode;
   }
 
-  private int reportFound() {
+  private int reportFound(ReachClient client) {
     if (uncounted.get() > 0) {
       Terminal.note(
           "the shards could not say whether the cluster knew %s"
@@ -130,12 +141,32 @@ public final class EraseCommand implements Callable<Integer> {
           "Earlier erasures named %s of the others, who may never have had pairs."
               .formatted(Words.grouped(erasedBefore.get())));
     }
-    if (found.get() > 0 || allowUnknown) {
+    if (found.get() > 0 || allowUnknown || (erasedBefore.get() > 0 && !hasForeignForm(client))) {
       return 0;
     }
     Terminal.error(
         "no pair was taken out, though these IDs are now barred. Check that they have the cluster's form, such as SHA-256 digests in place of addresses, or pass --allow-unknown");
     return Terminal.FAILED;
+  }
+
+  /// The cluster does not remember whether an erased household had pairs. So a repeat passes,
+  /// unless it is all addresses, or digests of another length, and the cluster's households are
+  /// hashed.
+  private boolean hasForeignForm(ReachClient client) {
+    if (forms.contains(OTHER_FORM)) {
+      return false;
+    }
+    DigestSettings settings = client.digests();
+    return settings.otherLengths() != DigestCase.UNKNOWN
+        && settings.lengths().stream().anyMatch(each -> DigestCases.isHashLength(each.length()))
+        && forms.stream().noneMatch(settings::lists);
+  }
+
+  private static int formOf(String id) {
+    if (DigestCases.isHashLength(id.length()) && id.chars().allMatch(HexFormat::isHexDigit)) {
+      return id.length();
+    }
+    return id.contains("@") ? ADDRESS : OTHER_FORM;
   }
 
   private long erase(ReachClient client, List<String> households) {
@@ -144,6 +175,7 @@ public final class EraseCommand implements Callable<Integer> {
       List<String> some = households.subList(done, end);
       Erasure erasure = client.erase(some, files.waivedRules());
       last = erasure;
+      some.forEach(id -> forms.add(formOf(id)));
       erased.addAndGet(some.size());
       (erasure.found() == null ? uncounted : sought).addAndGet(Set.copyOf(some).size());
       found.addAndGet(requireNonNullElse(erasure.found(), 0));

@@ -454,6 +454,19 @@ class CommandsTest {
   }
 
   @Test
+  void aRepeatedErasureSucceedsUnlessItsIdsHaveAnotherFormThanTheClusters() throws IOException {
+    String repeat = "{\"erasure\":\"e\",\"snapshot\":9,\"found\":0,\"erased_before\":1,";
+    String answers =
+        repeat + "\"lengths\":[{\"length\":64,\"case\":\"lower\"}],\"other_lengths\":\"lower\"}";
+    for (String id : List.of("ab".repeat(32), "4100200", "ann@example.com", "ab".repeat(16))) {
+      Path list = Files.writeString(folder.resolve("a.csv"), "household\n" + id + "\n");
+      Run run = run(new EraseCommand(), 200, answers, list.toString());
+      assertThat(run.out()).contains("Found 0 of 1");
+      assertThat(run.code()).as(id).isEqualTo(id.contains("@") || id.length() == 32 ? 1 : 0);
+    }
+  }
+
+  @Test
   void aListThatMayBeCutInsideItsLastIdTakesOutNoBystander() throws IOException {
     String answer = "{\"erasure\":\"e\",\"snapshot\":9}";
     String cut = Files.writeString(folder.resolve("a.txt"), "1500\n15").toString();

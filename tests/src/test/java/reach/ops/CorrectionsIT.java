@@ -99,7 +99,7 @@ class CorrectionsIT extends WithModel {
       assertThat(printed).contains("Found 19,000 of 19,000");
       var again = launch("erase", write("h19997\nh77777\n"));
       assertThat(again.out()).contains("Found 0 of 2", "Earlier erasures named 1");
-      assertThat(again.exit()).isOne();
+      assertThat(again.exit()).isZero();
       var nobody = launch("erase", write("ann@example.com\n"));
       assertThat(nobody.out()).contains("Found 0 of 1");
       assertThat(nobody.exit()).isOne();
