@@ -7,7 +7,7 @@
 **Cause.** Nothing made the commit depend on the sizes that it was judged by.
 
 **Fix.** A commit without `allow_shrink` goes [behind a fence](new-segment-escapes-a-prefix.md), and is judged again in each attempt. The fence alone is not enough, since changes that share a turn do not bar each other. So it also holds only if no pairs were added since its mark, by any token that may touch its segments.
-The command now lets the cluster judge a replacement that is one commit. A split one is still judged once, before its first commit, since no part shows the whole.
+The command lets the cluster judge each commit. A part of many small segments may rightly shrink more than the whole, so before that one the command measures it again and judges the whole itself. It does the same before it empties retired segments.
 
 **Failed try.** At first every attempt had that condition. The commits of one turn then made each other start over: 96 at once took 5 to 20 s on a crowded machine, where 0.7.0 took 1 to 4, and an add waited 10 s.
 So a commit next yielded to its own turn only once, and the same took 1.7 to 4.4 s against 0.4 to 2.6.
@@ -17,8 +17,6 @@ That let a second batch or commit of the turn come between the guard and the com
 **Second fix.** Every attempt has the condition again. From format level 8 another load's commit counts only if it may add to this load's segments, which the catalog knows. It keeps one mark for each open load.
 A batch always counts, since the catalog does not read it, but batches never start over. Below level 8, many commits at once are as slow as in the failed try.
 
-**Still open.** For split work, `ReplacerTest.segmentsThatGrowDuringASplitLoadAreStillGuarded` is expected to fail.
-
 **Cost.** Beside a feed, adds wait while the shards catch up and give the sizes. The count of the load is kept from the first attempt.
 
-**Tests.** `ShrinkingTest.pairsThatComeJustBeforeTheCommitAreJudgedToo` and the five after it, and `ReplacerTest.segmentsThatGrowAfterTheyAreMeasuredAreStillGuarded`.
+**Tests.** `ShrinkingTest.pairsThatComeJustBeforeTheCommitAreJudgedToo` and the five after it, and `ReplacerTest.segmentsThatGrowAfterTheyAreMeasuredAreStillGuarded` and the two after it.

@@ -86,9 +86,9 @@ public final class Loader {
     return List.copyOf(pairs.keySet());
   }
 
-  List<Path> files() {
+  List<Input.Stored> files() {
     return inputs.stream()
-        .flatMap(input -> input instanceof Input.Stored file ? Stream.of(file.path()) : Stream.of())
+        .flatMap(input -> input instanceof Input.Stored file ? Stream.of(file) : Stream.of())
         .toList();
   }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.ChangeLimits;
@@ -55,8 +57,7 @@ public final class Replacer {
     /// The cluster is not to judge whether it shrinks too much, as it sees only one part.
     long commit(String load);
 
-    /// For a load that has all the inputs. The cluster judges it again, by the sizes of that
-    /// moment.
+    /// The cluster judges the load again, by the sizes of that moment.
     long commitUnlessShrinking(String load);
 
     void abandon(String load);
@@ -142,17 +143,12 @@ public final class Replacer {
   /// The loads to abandon if anything fails.
   private final List<String> open = new ArrayList<>();
 
-  /// What the segments of the parts that fit hold now.
-  private long pairsBefore;
-
-  /// What those parts hold. No two have a segment in common, so their counts add up.
-  private long distinctPairs;
-
-  private LoadSize.@Nullable Shrunk shrunk;
+  /// Each part that fits, as it was last measured.
+  private final Map<String, LoadSize> sizes = new LinkedHashMap<>();
 
   private @Nullable PrefixRefresh refresh;
   private final List<String> retired = new ArrayList<>();
-  private long segmentsEmptied;
+  private long retiredPairs;
 
   private int commits;
   private boolean committing;
@@ -194,17 +190,18 @@ public final class Replacer {
       committing = true;
       long snapshot = 0;
       for (Part part : parts) {
-        snapshot =
-            allowShrink || parts.size() > 1 || !retired.isEmpty()
-                ? cluster.commit(part.load())
-                : cluster.commitUnlessShrinking(part.load());
+        snapshot = allowShrink ? cluster.commit(part.load()) : commitGuarded(part.load());
         open.remove(part.load());
         commits++;
       }
       if (refresh != null && !retired.isEmpty()) {
+        if (!allowShrink) {
+          checkRetiredAgain(refresh);
+        }
         snapshot = refresh.empty(retired);
       }
-      return new Result(read, rows.size(), commits, snapshot, pairsBefore, segmentsEmptied, left);
+      long emptied = sum(LoadSize::segmentsEmptied) + retired.size();
+      return new Result(read, rows.size(), commits, snapshot, pairsBefore(), emptied, left);
     } catch (Refusal refusal) {
       String detail = refusal.detail().replace(Shrinkage.WAIVER_OF_COMMIT, WAIVER);
       throw new Refusal(refusal.reason(), detail + ". " + changed(refusal, parts.size()));
@@ -213,11 +210,45 @@ public final class Replacer {
     }
   }
 
+  /// A part of many small segments may shrink more than the whole does. The cluster would refuse
+  /// that, so the whole is judged again here.
+  private long commitGuarded(String load) {
+    LoadSize size = Objects.requireNonNull(sizes.get(load));
+    if (!Shrinkage.isTooMuch(size.distinctPairs(), size.pairsBefore())) {
+      return cluster.commitUnlessShrinking(load);
+    }
+    sizes.put(load, cluster.measure(load));
+    checkShrinking();
+    return cluster.commit(load);
+  }
+
+  /// Whatever the prefix now holds beyond the inputs may be emptied.
+  private void checkRetiredAgain(PrefixRefresh refresh) {
+    String empty = refresh.openLoad().load();
+    open.add(empty);
+    long others = cluster.measure(empty).pairsBefore() - sum(LoadSize::distinctPairs);
+    cluster.abandon(empty);
+    open.remove(empty);
+    Shrinkage.check(sum(LoadSize::distinctPairs), sum(LoadSize::pairsBefore) + others, WAIVER);
+  }
+
+  /// No two parts have a segment in common, so their counts add up.
+  private long sum(ToLongFunction<LoadSize> count) {
+    return sizes.values().stream().mapToLong(count).sum();
+  }
+
+  private long pairsBefore() {
+    return sum(LoadSize::pairsBefore) + retiredPairs;
+  }
+
   private void checkShrinking() {
+    long distinctPairs = sum(LoadSize::distinctPairs);
+    long pairsBefore = pairsBefore();
     Shrinkage.check(distinctPairs, pairsBefore, WAIVER);
-    if (shrunk != null) {
-      Shrinkage.checkSegment(
-          shrunk.segment(), shrunk.distinctPairs(), shrunk.pairsBefore(), WAIVER);
+    for (LoadSize size : sizes.values()) {
+      if (size.mostShrunk() instanceof LoadSize.Shrunk(String segment, long kept, long before)) {
+        Shrinkage.checkSegment(segment, kept, before, WAIVER);
+      }
     }
     MissingParts.check(loader.files(), distinctPairs, pairsBefore);
   }
@@ -252,10 +283,7 @@ public final class Replacer {
         LoadSize size = cluster.measure(part.load());
         if (size.fits()) {
           fitting.add(part);
-          pairsBefore += size.pairsBefore();
-          segmentsEmptied += size.segmentsEmptied();
-          distinctPairs += size.distinctPairs();
-          shrunk = shrunk == null ? size.mostShrunk() : shrunk;
+          sizes.put(part.load(), size);
         } else {
           long oldPairs =
               part.load().equals(first.load())
@@ -290,8 +318,7 @@ public final class Replacer {
         namedPairs += segment.size();
       } else {
         retired.add(segment.id());
-        pairsBefore += segment.size();
-        segmentsEmptied++;
+        retiredPairs += segment.size();
       }
     }
     return namedPairs;

@@ -3,8 +3,6 @@ package reach.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -27,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.api.SegmentList;
@@ -48,6 +45,7 @@ class ReplacerTest implements Replacer.Cluster {
   private boolean batchesFail;
   private boolean allowShrink;
   private long pairsAtCommit;
+  private Runnable afterCommit = () -> {};
   private LoadSize.@Nullable Shrunk shrunk;
 
   /// Whether the replacement is of the prefix `s`, and the load that carries it.
@@ -127,6 +125,7 @@ class ReplacerTest implements Replacer.Cluster {
     }
     emptiedBy(load).forEach(live::remove);
     live.putAll(bySegment(loads.remove(load)));
+    afterCommit.run();
     return ++commits;
   }
 
@@ -235,13 +234,34 @@ class ReplacerTest implements Replacer.Cluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "split work is judged once, before its first commit",
-      withExceptions = MultipleFailuresError.class)
   void segmentsThatGrowDuringASplitLoadAreStillGuarded() {
     pairsAtCommit = 50_000;
-    Refusal refusal = catchThrowableOfType(Refusal.class, () -> replace(pairs(2, LIMIT)));
-    assertSoftly(promise -> promise.assertThat(refusal).hasMessageContaining("--allow-shrink"));
+    assertThatThrownBy(() -> replace(pairs(2, LIMIT))).hasMessageContaining("--allow-shrink");
+  }
+
+  @Test
+  void soAreTheSegmentsThatASplitRefreshWouldEmpty() {
+    refreshes = true;
+    live.put("s-retired", Set.of("h"));
+    afterCommit = () -> live.put("s-retired", Set.copyOf(pairs(1, 20_000)));
+    assertThatThrownBy(() -> replace(pairs(2, LIMIT))).hasMessageContaining("--allow-shrink");
+    assertThat(live.get("s-retired")).hasSize(20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFirstPartThatIsMissingOrALastOneOfNoBytesIsAGap(boolean last, @TempDir Path folder)
+      throws IOException {
+    live.putAll(bySegment(pairs(1, 4)));
+    for (int part = last ? 0 : 1; part < 4; part++) {
+      String text = last && part == 3 ? "" : "segment,household\ns0,h%d\n".formatted(part);
+      Files.writeString(folder.resolve("part-0000%d.csv".formatted(part)), text);
+    }
+    var options = Loaded.options();
+    options.setReplacing(true);
+    var loader = new Loader(List.of(folder), InputStream.nullInputStream(), options);
+    assertThatThrownBy(() -> new Replacer(loader, this, 3, Progress.NONE).run(false))
+        .hasMessageContainingAll(last ? "no byte in" : "no part 0", "Nothing was changed");
   }
 
   @Test
