@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Currency;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,7 +43,7 @@ final class Prices {
   }
 
   /// Returns false for letters that are no currency.
-  private boolean takeCurrency(@Nullable String mark) {
+  boolean takeCurrency(@Nullable String mark) {
     if (mark == null || currencies.containsValue(mark)) {
       return true;
     }
@@ -51,10 +52,23 @@ final class Prices {
             .noneMatch(currency -> currency.getCurrencyCode().equals(mark))) {
       return false;
     }
-    String first = currencies.putIfAbsent(mark.length(), mark);
-    if (first != null) {
-      throw new BadInput("prices are in both %s and %s; use one currency".formatted(first, mark));
+    if (mark.equals("¢") || mark.equals("￠")) {
+      throw new BadInput("a price is in cents; write 75¢ as 0.75");
     }
+    for (String first : currencies.values()) {
+      if (!isSignOf(first, mark) && !isSignOf(mark, first)) {
+        throw new BadInput("prices are in both %s and %s; use one currency".formatted(first, mark));
+      }
+    }
+    currencies.put(mark.length(), mark);
     return true;
+  }
+
+  /// `$` is the sign of any dollar, such as `CA$`.
+  private static boolean isSignOf(String sign, String code) {
+    return sign.length() == 1
+        && code.length() > 1
+        && Locale.availableLocales()
+            .anyMatch(locale -> Currency.getInstance(code).getSymbol(locale).contains(sign));
   }
 }

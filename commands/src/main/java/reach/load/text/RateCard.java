@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,8 @@ import reach.load.text.SegmentSheet.Header;
 public final class RateCard {
   private static final int MOST_BAD_ROWS = 1000;
   private static final List<String> LISTING = List.of("segment", "size");
+  private static final Pattern NAME = Pattern.compile("(segment)?name");
+  private static final Pattern CPM = Pattern.compile("cpm(?:\\((\\p{Sc}|usd|eur|gbp)\\))?");
   private static final Pattern LIKE_PRICE = Pattern.compile("price|cpm|cmp|rate|cost");
   private static final Pattern LIKE_NAME = Pattern.compile("name|label|title");
 
@@ -41,6 +45,10 @@ public final class RateCard {
     segment = header.segment();
     name = header.column(RateCard::namesName);
     cpm = header.column(RateCard::namesCpm);
+    Matcher priced = CPM.matcher(cpm == ABSENT ? "" : Schema.plain(header.names().get(cpm)));
+    if (priced.matches() && priced.group(1) != null) {
+      var _ = prices.takeCurrency(priced.group(1).toUpperCase(Locale.ROOT));
+    }
     apostrophes =
         new Apostrophes(keepsApostrophes == null ? null : !keepsApostrophes, isListing(header));
   }
@@ -83,7 +91,7 @@ public final class RateCard {
 
   private static Header headerOf(SegmentSheet sheet) {
     return sheet
-        .header(line -> line.names().stream().anyMatch(each -> namesName(each) || namesCpm(each)))
+        .header(line -> line.names().stream().anyMatch(RateCard::namesDetail))
         .orElseThrow(
             () -> new BadInput("the header must have segment, and one or both of name and cpm"));
   }
@@ -97,12 +105,16 @@ public final class RateCard {
         .equals(LISTING);
   }
 
+  static boolean namesDetail(String column) {
+    return namesName(column) || namesCpm(column);
+  }
+
   private static boolean namesName(String column) {
-    return Schema.plain(column).matches("(segment)?name");
+    return NAME.matcher(Schema.plain(column)).matches();
   }
 
   private static boolean namesCpm(String column) {
-    return Schema.plain(column).matches("cpm(\\((\\p{Sc}|usd|eur|gbp)\\))?");
+    return CPM.matcher(Schema.plain(column)).matches();
   }
 
   /// One of them may be meant as the detail that the header lacks.

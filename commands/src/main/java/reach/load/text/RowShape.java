@@ -102,13 +102,7 @@ final class RowShape {
 
   /// Refuses a quoted cell whose lines would each be a row if its quotes were ordinary text.
   void checkQuotes(int column, String cell) {
-    int firstBreak = cell.indexOf('\n') >= 0 ? cell.indexOf('\n') : cell.indexOf('\r');
-    if (firstBreak < 0 || options.quotes != null) {
-      return;
-    }
-    int lastBreak = Math.max(cell.lastIndexOf('\n'), cell.lastIndexOf('\r'));
-    if (delimiters(cell.substring(0, firstBreak)) >= named - 1 - column
-        && delimiters(cell.substring(lastBreak)) >= column) {
+    if (options.quotes == null && swallowsRows(cell, column, named, header.delimiter())) {
       throw new BadInput(
           ("a quote opens %s, which seems to swallow the rows below it; pass --no-quotes if quotes"
                   + " are ordinary text in this file, or --quotes if the cell does span lines")
@@ -141,8 +135,19 @@ final class RowShape {
     return header.columns().isStored(column) && column >= row.getFieldCount();
   }
 
-  private long delimiters(String text) {
-    return text.chars().filter(next -> next == header.delimiter()).count();
+  /// @param named how many columns a row has
+  static boolean swallowsRows(String cell, int column, int named, char delimiter) {
+    int firstBreak = cell.indexOf('\n') >= 0 ? cell.indexOf('\n') : cell.indexOf('\r');
+    if (firstBreak < 0) {
+      return false;
+    }
+    int lastBreak = Math.max(cell.lastIndexOf('\n'), cell.lastIndexOf('\r'));
+    return count(delimiter, cell.substring(0, firstBreak)) >= named - 1 - column
+        && count(delimiter, cell.substring(lastBreak)) >= column;
+  }
+
+  private static long count(char delimiter, String text) {
+    return text.chars().filter(next -> next == delimiter).count();
   }
 
   /// How many cells there are up to the last that is not blank.

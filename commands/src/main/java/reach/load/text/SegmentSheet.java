@@ -62,6 +62,24 @@ final class SegmentSheet {
       return names.stream().anyMatch(name -> !name.equals(Ids.unpadded(name)));
     }
 
+    /// Refuses what has a row's width, and yet is several rows or another header.
+    private void checkIsOneRow(List<String> cells) {
+      for (int column = 0; column < cells.size(); column++) {
+        String cell = cells.get(column);
+        if (RowShape.swallowsRows(cell, column, RowShape.filled(names), delimiter)) {
+          throw new BadInput(
+              "a quote opens %s, which seems to swallow the rows below it; put that cell in quotes, and double those inside it"
+                  .formatted(BadInput.quote(cell)));
+        }
+      }
+      if (cells.stream().anyMatch(RateCard::namesDetail)
+          && cells.stream().anyMatch(Schema::namesOneSegment)) {
+        throw new BadInput(
+            BadInput.quote(cells)
+                + " is a second header with other columns; give each file by itself");
+      }
+    }
+
     private boolean isRepeatedBy(List<String> cells) {
       return cells.size() == names.size()
           && IntStream.range(0, cells.size())
@@ -99,10 +117,25 @@ final class SegmentSheet {
   }
 
   private Stream<Header> headers(char delimiter) {
-    return TextHeader.rows(start, delimiter, new ReadOptions()).stream()
+    List<CsvRecord> rows = TextHeader.rows(start, delimiter, new ReadOptions());
+    List<CsvRecord> naming =
+        rows.stream()
+            .filter(row -> row.getFields().stream().anyMatch(Schema::namesOneSegment))
+            .toList();
+    return rows.stream()
         .limit(TextHeader.MOST_TITLE_LINES + 1)
-        .filter(row -> row.getFields().stream().anyMatch(Schema::namesOneSegment))
+        .filter(
+            row -> naming.contains(row) && naming.stream().noneMatch(other -> areIds(row, other)))
         .map(row -> new Header(delimiter, (int) row.getStartingLineNumber(), row.getFields()));
+  }
+
+  /// As `Acme;Segment;One` and `Acme;Segment;Two` are. Two headers would have rows between them.
+  private static boolean areIds(CsvRecord one, CsvRecord other) {
+    return Math.abs(one.getStartingLineNumber() - other.getStartingLineNumber()) == 1
+        && one.getFieldCount() == other.getFieldCount()
+        && !one.getFields().equals(other.getFields())
+        && one.getFieldCount() > 1
+        && one.getFields().stream().noneMatch(RateCard::namesDetail);
   }
 
   /// Sorting or joining files can put rows above the header. A title is one cell, and above a
@@ -127,6 +160,7 @@ final class SegmentSheet {
           (isInWords.test(row) && !idsAreInWords)
               || (named > 1 && isNarrow && IdShape.of(row.getField(0).strip()) != IdShape.CODE);
       skipped.add(row.getField(0));
+      skipped.add(Apostrophes.unguarded(Ids.unpadded(row.getField(0))));
       if (!isTitle) {
         throw new BadInput(
             "%s looks like a row, but the header is below it, on line %d; put the header first"
@@ -144,6 +178,7 @@ final class SegmentSheet {
         written -> {
           List<String> cells = padded ? written.stream().map(Ids::unpadded).toList() : written;
           if (!header.isRepeatedBy(cells)) {
+            header.checkIsOneRow(cells);
             sink.accept(cells);
           }
         });

@@ -50,6 +50,7 @@ class RateCardTest {
         "segment, name, cpm~a, Autos, 2.8~segment, name, cpm~",
         "segment,name,cpm~a,Autos,2.8000~",
         "segment,name,cpm~a,Autos,$2.80~",
+        "segment,name,CPM (USD)~a,Autos,$2.80~",
         "segment,name,cpm~a,Autos,.28E1~",
         "segment,name,cpm~a,Autos,2.7999999999999998~"
       })
@@ -75,6 +76,11 @@ class RateCardTest {
           segment,name,cpm~a,x,2.8005             @ three decimals
           segment;name;cpm~a;x;1,000              @ decimals or thousands
           segment,name,cpm~a,x,$1~b,x,€1          @ one currency
+          segment,name,cpm~a,x,$1~b,x,JPY 300     @ one currency
+          segment,name,CPM (USD)~a,x,¥300         @ one currency
+          segment,name,cpm~a,x,1.25~b,x,75¢       @ in cents
+          segment,name,cpm~a,"Game,1~b,TV 55",2   @ swallow the rows
+          segment,name,cpm~a,x,1~segment,cpm,name @ second header
           segment,name,cpm,~a,x,2,8               @ no column's name
           segment,name,cpm,notes~a,x,2,8,         @ no column's name
           segment,name,price~a,x,1                @ may hold the cpm

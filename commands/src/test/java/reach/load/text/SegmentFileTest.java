@@ -1,0 +1,42 @@
+package reach.load.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentFileTest {
+  @TempDir Path folder;
+  private final List<String> skipped = new ArrayList<>();
+
+  @Test
+  void aStrayQuoteHidesNoRows() {
+    assertThatThrownBy(() -> read("segment\tname\na\t\"Game of\nb\tx\nc\tTVs over 55\"\n"))
+        .hasMessageContaining("swallow the rows");
+  }
+
+  @Test
+  void idsWithAPartNamedSegmentAreNoHeader() throws IOException {
+    assertThat(read("Acme;Segment;Old\nAcme;Segment;Two\n"))
+        .containsExactly("Acme;Segment;Old", "Acme;Segment;Two");
+  }
+
+  @Test
+  void aPaddedLineAboveTheHeaderIsLookedUpWithoutItsPadding() throws IOException {
+    assertThat(read("Pet Owners \nsegment,name\nm3,x\n")).containsExactly("m3");
+    assertThat(skipped).contains("Pet Owners");
+  }
+
+  private List<String> read(String text) throws IOException {
+    Path file = Files.writeString(folder.resolve("list"), text);
+    return SegmentFile.read(file, false, false, skipped::addAll).stream()
+        .map(SegmentFile.Line::written)
+        .toList();
+  }
+}
