@@ -16,7 +16,7 @@ For smaller segments, a list is refused if it is markup, or has up to 20 lines o
 | Its names say "of 4", or it has a manifest | Refused, as before. |
 | Parts are cut by segment, and a large segment loses over a third | Refused by the new rule. |
 | A number is missing between others | The command refuses it if pairs are missing too: over 5%, and over half of the gap's share. A gap alone is no proof, since Spark skips empty parts. |
-| The first or last part is missing, and rows are spread evenly | It loads. The same bytes are a whole export of three parts whose segments shrank by a quarter, so only a tighter bound could refuse it, and that would refuse those too. |
+| The last part is missing [with no trace](failed-parts-replace-segments.md), and rows are spread evenly | It loads. The same bytes are a whole export of three parts whose segments shrank by a quarter, so only a tighter bound could refuse it, and that would refuse those too. |
 
 **Cost.** A refresh in which one large segment rightly loses over a third now needs the waiver.
 

@@ -13,6 +13,6 @@
 
 **Options that lost.** Comparing the times exactly would refuse a finished job whose spare task wrote a moment longer, and any copy that took `_SUCCESS` first. Counting each partition from 1 would find gaps wherever partitions share one series.
 
-**Limits.** A copy that gives every file a new time hides an old `_SUCCESS`. One that takes over a minute between `_SUCCESS` and a finished job's leftovers is refused until they are deleted.
+**Limits.** A copy that takes over a minute between `_SUCCESS` and a finished job's leftovers is refused until they are deleted.
 
-**Tests.** `ReplacerTest.aGapInOnePartitionIsNotFilledByAnothersPart`, and three in `FolderTest`. Its `aCopyThatHasLostItsTimesIsStillRefusedAsUnfinished` is expected to fail.
+**Tests.** `ReplacerTest.aGapInOnePartitionIsNotFilledByAnothersPart`, and three in `FolderTest`. A copy that has lost its times was [dealt with later](failed-parts-replace-segments.md).

@@ -88,6 +88,16 @@ class BrokenS3Test {
   }
 
   @Test
+  void keysForOnlyAFolderNamedDataSufficeUnlessItsFilesAreLikeIcebergs() throws IOException {
+    server.objects.put("acme/data/a.csv", "segment,household\ns,h1\n");
+    server.fault = (request, reply) -> request.contains("metadata") ? FakeS3.error(403) : reply;
+    assertThat(load("acme/data").saved()).containsExactly("s>h1");
+
+    server.objects.put("acme/data/00000-0-123e4567-e89b-12d3-a456-426614174000-1.parquet", "PAR1");
+    assertThatThrownBy(() -> load("acme/data")).hasMessageContainingAll("metadata", "403");
+  }
+
+  @Test
   void anOutageIsWaitedForOnceAndNotForEachFile() throws IOException {
     for (int part = 0; part < 200; part++) {
       server.objects.put("many/part-" + part + ".csv", "segment,household\ns,h\n");

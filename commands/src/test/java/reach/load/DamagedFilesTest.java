@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -204,5 +205,40 @@ class DamagedFilesTest {
           "COPY (%s) TO '%s' (FORMAT parquet, COMPRESSION uncompressed)".formatted(query, file));
     }
     return file;
+  }
+
+  @Test
+  void aPartOfNoBytesOrWithOnlyItsChecksumLeftReplacesNothing() throws IOException {
+    ReadOptions options = Loaded.options();
+    options.setReplacing(true);
+    Supplier<Loader> open =
+        () -> new Loader(List.of(folder), InputStream.nullInputStream(), options);
+    Files.writeString(folder.resolve("part-00001.csv"), TEXT);
+    Files.createFile(folder.resolve("part-00000.csv"));
+    Files.writeString(folder.resolve(".part-00001.csv.crc"), "crc");
+    assertThat(open.get().check(new Census(), Progress.NONE).succeeded()).isTrue();
+
+    Path checksum = Files.writeString(folder.resolve(".part-00002.csv.crc"), "crc");
+    assertThatThrownBy(open::get).hasMessageContaining("part-00002.csv is missing");
+    Files.delete(checksum);
+
+    Files.writeString(folder.resolve("p-0-of-2.csv"), TEXT);
+    Files.createFile(folder.resolve("p-1-of-2.csv"));
+    assertThatThrownBy(open::get).hasMessageContaining("p-1-of-2.csv has no bytes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "('a', 'h1', true), ('a', 'h2', false)) t(segment, household, flag)",
+        "('a', 'h1', 1.0), ('a', 'h2', -1.0)) t(segment, household, sign)",
+        "('cars', 'h1'), ('cars Count', '1')) t(segment, household)",
+        "('String', 'UInt64'), ('cars', '4100')) t(segment, household)",
+        "('cars', 'h1'), ('audience', 'uid')) t(segment, household)",
+        "('cars', 'h1'), ('Total', '1')) t(segments, household)",
+        "('cars', '4100200 2027-01-05')) t(segment, household)"
+      })
+  void parquetWithRowsThatAreNoAddsIsRefused(String rows) throws Exception {
+    assertThat(Loaded.file(parquet("SELECT * FROM (VALUES " + rows)).refusal()).contains("pass --");
   }
 }

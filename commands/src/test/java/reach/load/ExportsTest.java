@@ -13,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.load.folder.Inputs;
 
 /// The lists, columns, IDs and file names that other tools write.
@@ -134,10 +133,14 @@ class ExportsTest {
   }
 
   @Test
-  @ExpectedToFail("The file does not say what 0 means")
   void rowsThatAnUnusualFlagEndsAreNoAdds() {
     assertThat(Loaded.text("segment,household,flag\na,h1,1\na,h2,0\n").pairs())
         .doesNotContain("a>h2");
+    String json = "{\"segment\":\"a\",\"household\":\"h1\",\"valid\":%s}\n";
+    assertThat(Loaded.text(json.formatted(true) + json.formatted(false)).refusal())
+        .contains("--ignore-column");
+    assertThat(Loaded.text("segment,household,homeowner\na,h1,1\na,h2,0\n").saved()).hasSize(2);
+    assertThat(Loaded.text("segment,household,flag\na,h1,1\na,h2,1\n").saved()).hasSize(2);
   }
 
   @Test
@@ -170,5 +173,20 @@ class ExportsTest {
         .asString()
         .contains("--whole-lines")
         .doesNotContain("--delimiter");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "remove,removed,removal,delete,deleted,del,drop,dropped,exit",
+        "exited,expire,expired,inactive,unsubscribe,unsubscribed,optout,opt-out,opt_out",
+        "opted_out,revoke,revoked",
+        "gdpr_delete,OP_DELETE,sms_opt_out"
+      })
+  void everyWordForARemovalIsRefused(String words) {
+    for (String word : words.split(",", -1)) {
+      assertThat(Loaded.text("segment,household,why\na,h1," + word + "\n").refusal())
+          .contains(word);
+    }
   }
 }

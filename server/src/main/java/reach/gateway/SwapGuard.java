@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Scope;
@@ -31,6 +32,13 @@ final class SwapGuard implements BatchCsv.Sink {
   private static final double SWAPPED_SHARE = 0.9;
   private static final String REMEDY =
       "if they are meant, add many_segments=true to the request, or --many-segments to `reach load`";
+
+  /// An e-mail address, a digest or a UUID.
+  private static final Pattern OF_A_PERSON =
+      Pattern.compile("[^@/ ]+@[\\w.-]+\\.\\p{Alpha}+|[\\p{XDigit}-]{32,}");
+
+  /// A path, or words with no digit.
+  private static final Pattern NAME = Pattern.compile("[^@=]*/[^@=]*|[^@\\d]+");
 
   private final Names names;
   private final Scope scope;
@@ -120,6 +128,9 @@ final class SwapGuard implements BatchCsv.Sink {
             && scope.covers(household)
             && names.find(household) >= 0;
     boolean onlyHouseholdIsPath = household.contains("/") && !newSegment.contains("/");
-    return knownSegment || (onlyHouseholdIsPath && names.size() >= FEW_SEGMENTS);
+    boolean householdIsName = NAME.matcher(household).matches();
+    return knownSegment
+        || (onlyHouseholdIsPath && names.size() >= FEW_SEGMENTS)
+        || (householdIsName && OF_A_PERSON.matcher(newSegment).matches());
   }
 }

@@ -5,6 +5,8 @@ import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -26,6 +28,21 @@ class MistakesTest extends WithGateway {
         .contains("snapshot", "body");
     problem(server.post("/v1/reach?exact=true", "{\"segments\": [\"a\"]}"), 400);
     json(server.post("/v1/plans?trace=7", "{\"k\": 1}"), 200);
+  }
+
+  @Test
+  void manyAddressesOrDigestsWhoseHouseholdsAreNamesAreSwappedEvenInANewCluster() {
+    for (String row : List.of("u%d@example.com,cars", "%064x,acme/auto/7")) {
+      assertThat(problem(server.upload(manyRows(row)), 400)).contains("swapped");
+    }
+    server.assertNothingSaved();
+    json(server.upload(manyRows("%032x,h-7")), 200);
+  }
+
+  private static String manyRows(String format) {
+    return IntStream.range(0, 2_000)
+        .mapToObj(format::formatted)
+        .collect(Collectors.joining("\n", "segment,household\n", "\n"));
   }
 
   /// A limit: the same bytes are a valid batch of two new segments.

@@ -1,10 +1,13 @@
 package reach.load.folder;
 
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toSet;
 import static reach.base.Checks.require;
 import static reach.load.input.FileNames.PACKING;
 import static reach.load.input.FileNames.name;
 import static reach.load.input.FileNames.series;
+import static reach.load.input.FileNames.stem;
 
 import java.io.IOException;
 import java.math.BigInteger;
@@ -28,9 +31,12 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import reach.client.FileErrors;
+import reach.load.input.FileNames;
 import reach.load.input.Input;
 import reach.load.input.ReadOptions;
+import reach.load.row.Schema;
 
 /// Finds a folder's data files. A folder that describes itself is obeyed or refused.
 final class Folder {
@@ -51,6 +57,17 @@ final class Folder {
           "(?:.*/)?(?:(?:base|(?:delete_)?delta)_\\d{7}(?:_v?\\d+)*/.*"
               + "|(?:base_\\d{1,3}|(?:delete_)?delta_(\\d{1,6})_\\1)/(?:\\d{6}_\\d|bucket_\\d).*"
               + "|(?:base|delta_\\d+)_\\d+/\\p{XDigit}+-\\p{XDigit}+_\\d+_data\\.\\d+\\.\\w*)");
+
+  private static final Pattern OF_ICEBERG =
+      Pattern.compile("(?!part-).*\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}.*\\.parquet");
+
+  /// The checksum that Hadoop and Spark keep beside each part.
+  private static final Pattern CHECKSUM_OF_PART =
+      Pattern.compile("\\.(part-.*|\\d{6}_\\d.*)\\.crc");
+
+  /// Hadoop, Spark, Hive and Redshift leave a part with no rows empty, where others write a header.
+  private static final Pattern MAY_LACK_HEADER =
+      Pattern.compile("part-(?!.*-of-).*|\\d{6}_\\d.*|.*\\d_part_\\d.*");
 
   /// As Beam and Hugging Face name their parts: `pairs-00001-of-00004.csv`.
   private static final Pattern COUNTED_PART = Pattern.compile("(.*?)(\\d+)-of-(\\d{1,9})(\\D.*)?");
@@ -75,12 +92,15 @@ final class Folder {
     List<Path> visible = hidden.leaveOut(files);
     List<Path> parts = parts(visible, new PartManifests(inSight), options, notes);
     checkCounts(parts);
+    if (options.replacing) {
+      refuseLoneChecksums(inSight, parts);
+    }
     if (options.segment != null && !options.mixedIds) {
       refuseTextBesideParts(parts);
     }
     List<Input> inputs = new ArrayList<>();
     for (Path part : options.isOrdered() ? FileOrder.of(parts) : parts) {
-      if (Files.size(part) == 0 && options.replacing && NEVER_EMPTY.matcher(name(part)).matches()) {
+      if (Files.size(part) == 0 && options.replacing && isNeverEmpty(part, parts, options)) {
         throw Inputs.refusal(
             part
                 + " has no bytes, which no whole file of its kind has, and --replace would drop the"
@@ -100,6 +120,34 @@ final class Folder {
                     .formatted(visible.getFirst())
                 : ""));
     return inputs;
+  }
+
+  /// Whether it is packed, or one of several parts of text that each need a header.
+  private static boolean isNeverEmpty(Path part, List<Path> parts, ReadOptions options) {
+    var input = new Input.Stored(part.toString(), part, 0, true);
+    return NEVER_EMPTY.matcher(name(part)).matches()
+        || (options.columns == null
+            && name(part).matches("(?i).*\\.[ct]sv")
+            && !MAY_LACK_HEADER.matcher(name(part)).matches()
+            && !new Schema(input, options).suppliesSegment()
+            && parts.stream().filter(other -> series(other).equals(series(part))).count() > 1);
+  }
+
+  /// A part may have been packed or unpacked since its checksum was written.
+  private static void refuseLoneChecksums(List<Path> files, List<Path> parts) {
+    Set<String> stems = parts.stream().map(part -> stem(part.toString())).collect(toSet());
+    Set<String> series = parts.stream().map(FileNames::series).collect(toSet());
+    for (Path file : files) {
+      Matcher checksum = CHECKSUM_OF_PART.matcher(name(file));
+      if (checksum.matches()) {
+        Path part = file.resolveSibling(checksum.group(1));
+        if (series.contains(series(part)) && !stems.contains(stem(part.toString()))) {
+          throw Inputs.refusal(
+              "%s is missing, though its checksum %s is there; copy it, or name the files to load"
+                  .formatted(part, name(file)));
+        }
+      }
+    }
   }
 
   private static List<Path> parts(
@@ -151,7 +199,7 @@ final class Folder {
       }
     }
     // Iceberg keeps its log beside its folder of data.
-    if (name(at).equals("data") && isFolder(at.resolveSibling("metadata"))) {
+    if (name(at).equals("data") && hasIcebergsLog(at, entries)) {
       try (Stream<Path> log = Files.list(at.resolveSibling("metadata"))) {
         log.forEach(suspects::add);
       }
@@ -182,7 +230,8 @@ final class Folder {
     }
   }
 
-  /// A job that appends leaves the last one's `_SUCCESS` in place while it writes.
+  /// A job that appends leaves the last one's `_SUCCESS` in place while it writes. A finished job's
+  /// spare tasks leave only second copies of its parts.
   private static boolean isLeftByFinishedJob(Path staging) throws IOException {
     Optional<Path> success;
     try (Stream<Path> beside =
@@ -197,10 +246,30 @@ final class Folder {
         Files.find(
             staging,
             Integer.MAX_VALUE,
-            (_, file) ->
-                file.isRegularFile() && file.lastModifiedTime().toInstant().isAfter(end))) {
+            (path, file) ->
+                file.isRegularFile()
+                    && (file.lastModifiedTime().toInstant().isAfter(end)
+                        || (file.size() > 0 && isOnlyStaged(path, staging))))) {
       return later.findAny().isEmpty();
     }
+  }
+
+  private static boolean isOnlyStaged(Path file, Path staging) {
+    String finished =
+        StreamSupport.stream(staging.relativize(file).spliterator(), false)
+            .map(Path::toString)
+            .filter(step -> step.contains("=") || step.equals(name(file)))
+            .collect(joining("/"));
+    return !name(file).startsWith(".") && !Files.exists(staging.resolveSibling(finished));
+  }
+
+  /// Keys may reach only a folder that happens to be named `data`. That is no cause for a refusal,
+  /// unless its files are named as Iceberg's writers name theirs.
+  private static boolean hasIcebergsLog(Path data, List<Path> entries) {
+    Path log = data.resolveSibling("metadata");
+    return entries.stream().anyMatch(entry -> OF_ICEBERG.matcher(name(entry)).matches())
+        ? isFolder(log)
+        : Files.isDirectory(log);
   }
 
   /// Unlike [Files#isDirectory], it does not take a failure for a no.

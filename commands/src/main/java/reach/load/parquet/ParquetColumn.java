@@ -58,10 +58,13 @@ final class ParquetColumn {
         file, name, leaf, spelling, !options.ignoreStatistics, new PageMemory(Long.MAX_VALUE));
   }
 
-  /// For a leaf of byte arrays at any depth, whose values are looked at and not saved.
+  /// For a leaf at any depth, whose values are looked at and not saved.
   static ParquetColumn ofText(ParquetFile file, ParquetField leaf, PageMemory memory) {
+    SchemaElement element = leaf.element();
     ParquetType.Spelling text =
-        ParquetType.spelling(leaf.name(), leaf.element().type, true, ParquetType::text);
+        element.type == Type.BOOLEAN
+            ? reader -> Boolean.toString(reader.getBoolean())
+            : ParquetType.spelling(leaf.name(), element, /* verbatim= */ true);
     return new ParquetColumn(file, leaf.name(), leaf, text, false, memory);
   }
 

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.Type;
+import org.apache.parquet.format.SchemaElement;
 import reach.load.input.BadInput;
 import reach.load.row.OtherColumns;
 
@@ -65,10 +65,7 @@ record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, Lo
   }
 
   private boolean isSearched(ParquetField leaf, String path) {
-    if (!leaf.isLeaf()
-        || !mayMarkRemovals(leaf.element().type, path)
-        || !TEXTS.contains(ParquetType.of(leaf.element()))
-        || isEncrypted(leaf)) {
+    if (!leaf.isLeaf() || !mayMarkRemovals(leaf.element(), path) || isEncrypted(leaf)) {
       return false;
     }
     if (file.groups().stream()
@@ -79,11 +76,14 @@ record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, Lo
     return true;
   }
 
-  private static boolean mayMarkRemovals(Type type, String path) {
-    return switch (type) {
-      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> true;
-      case INT32, INT64 -> OtherColumns.isSign(path);
-      case BOOLEAN, INT96, FLOAT, DOUBLE -> false;
+  private static boolean mayMarkRemovals(SchemaElement leaf, String path) {
+    ParquetType type = ParquetType.of(leaf);
+    boolean numbersMatter = OtherColumns.isSign(path) || OtherColumns.isFlag(path);
+    return switch (leaf.type) {
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
+          TEXTS.contains(type) || (type == ParquetType.DECIMAL && numbersMatter);
+      case BOOLEAN, INT32, INT64 -> type != ParquetType.OTHER && numbersMatter;
+      case INT96, FLOAT, DOUBLE -> false;
     };
   }
 

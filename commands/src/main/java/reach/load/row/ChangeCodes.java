@@ -10,9 +10,13 @@ import reach.load.input.BadInput;
 
 /// Finds a column of one input that holds nothing but the letters with which a log of changes marks
 /// its rows, such as `I`, `U` and `D`. Grades and parties have a `D` too, but beside other letters.
+/// It also finds a [flag][OtherColumns#isFlag] that says yes for some rows and no for the others.
 final class ChangeCodes {
   /// Each set in the order of its characters.
   private static final Pattern OF_CHANGES = Pattern.compile("DIU?|DU|AC?DM?U?|CDR?U?|AR|\\+-");
+
+  private static final Pattern OF_FLAG = Pattern.compile("01|NY|FT");
+  private static final Pattern YES_OR_NO = Pattern.compile("(?i)yes|no|true|false");
 
   /// By then a column that is not sorted has shown its other values, and a long input need not end
   /// first.
@@ -26,17 +30,19 @@ final class ChangeCodes {
   static final class Column {
     private final Function<String, BadInput> refusal;
     private final SortedSet<String> codes = new TreeSet<>();
+    private final boolean isFlag;
     private boolean hasOtherValues;
     private boolean isUnsorted;
     private String last = "";
     private long values;
 
-    private Column(Function<String, BadInput> refusal) {
+    private Column(boolean isFlag, Function<String, BadInput> refusal) {
+      this.isFlag = isFlag;
       this.refusal = refusal;
     }
 
     void note(String value) {
-      hasOtherValues |= value.length() > 1;
+      hasOtherValues |= value.length() > 1 && !(isFlag && YES_OR_NO.matcher(value).matches());
       if (!hasOtherValues && !value.isEmpty()) {
         String code = String.valueOf(Character.toUpperCase(value.charAt(0)));
         isUnsorted |= !codes.add(code) && !code.equals(last);
@@ -48,7 +54,9 @@ final class ChangeCodes {
     }
 
     private void judge() {
-      if (!hasOtherValues && OF_CHANGES.matcher(String.join("", codes)).matches()) {
+      String all = String.join("", codes);
+      if (!hasOtherValues
+          && (OF_CHANGES.matcher(all).matches() || (isFlag && OF_FLAG.matcher(all).matches()))) {
         throw refusal.apply(
             "has only %s, which may mark rows as added and deleted"
                 .formatted(String.join(", ", codes)));
@@ -57,8 +65,8 @@ final class ChangeCodes {
   }
 
   /// @param refusal is given what was found
-  Column of(String name, Function<String, BadInput> refusal) {
-    Column column = columns.getOrDefault(name, new Column(refusal));
+  Column of(String name, boolean isFlag, Function<String, BadInput> refusal) {
+    Column column = columns.getOrDefault(name, new Column(isFlag, refusal));
     if (columns.size() < MOST_COLUMNS) {
       columns.put(name, column);
     }

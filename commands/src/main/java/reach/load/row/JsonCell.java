@@ -79,7 +79,9 @@ public sealed interface JsonCell {
       case VALUE_STRING, VALUE_NUMBER_INT -> new Text(parser.getString());
       case VALUE_NULL -> new Text("");
       case VALUE_NUMBER_FLOAT -> new NotIds("a floating-point number", MissingNode.getInstance());
-      case VALUE_TRUE, VALUE_FALSE -> new NotIds("true or false", MissingNode.getInstance());
+      case VALUE_TRUE, VALUE_FALSE ->
+          new NotIds(
+              "true or false", JsonNodeFactory.instance.booleanNode(parser.getBooleanValue()));
       default -> new NotIds("nested values", parser.readValueAsTree());
     };
   }

@@ -36,13 +36,22 @@ public final class OtherColumns {
               + "\\b(end(s|ed)?|exit(ed)?|left|revoked|deactivated|terminat(ed|ion))"
               + " ?(date|datetime|dt|dttm|day|time|timestamp|ts|at|on)\\b");
 
+  /// Matches the name of a yes or no that has no subject of its own, as `homeowner` has, and so may
+  /// be about the row.
+  private static final Pattern BARE_FLAG =
+      Pattern.compile(
+          "(is|has|row|record)?(flag|flg|ind|indicator|status|valid|enabled|disabled|live|keep|present"
+              + "|(in|ex)cluded?|in(segment|audience|list)|membership|eligible|qualified|subscribed"
+              + "|consent(ed)?|opt(ed)?in|ended|exited|left|dropped|cancell?ed|archived|revoked|void(ed)?)"
+              + "(flag|flg|ind|yn)?");
+
   private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\h_.-]+|(?<=\\p{Ll})(?=\\p{Lu})");
 
   private static final String REMOVED =
       "removed|deleted|exited|expired|unsubscribed|opted ?out|revoked|deactivated|suppressed";
 
   private static final String REMOVAL =
-      REMOVED + "|remov(e|al)|delet(e|ion)|exit|expire|inactive|unsubscribe|opt ?out|ended";
+      REMOVED + "|remov(e|al)|delet(e|ion)|exit|expire|inactive|unsubscribe|opt ?out|ended|revoke";
 
   private static final String SUBJECT =
       "audience|segment|list|user|member(ship)?|subscription|email|row|record|soft|hard|pending";
@@ -51,7 +60,7 @@ public final class OtherColumns {
   /// `Expired Warranty` and `Hair Removal` name things.
   private static final Pattern REMOVING_VALUE =
       Pattern.compile(
-          "del|drop(ped)?|(((%s) ){0,2}(%s)|((?!(no[tn]?|never) )\\w+ ){1,2}(%s))"
+          "del|drop(ped)?|(((%s) ){0,2}(%s)|((?!(no[tn]?|never) )\\w+ ){1,2}(%s|delete|remove|opt ?out))"
                   .formatted(SUBJECT, REMOVAL, REMOVED)
               + "( (from|by|of|audience|segment|list)\\b.*)?");
 
@@ -101,7 +110,7 @@ public final class OtherColumns {
         throw refusal(name, MAY_CHANGE);
       }
       if (watched[column]) {
-        codes.put(name, ofInput.of(name, finding -> refusal(name, finding)));
+        codes.put(name, ofInput.of(name, isFlag(name), finding -> refusal(name, finding)));
       }
     }
   }
@@ -160,6 +169,11 @@ public final class OtherColumns {
   /// Whether a column of this name takes a row back with -1, as in ClickHouse and Materialize.
   public static boolean isSign(String name) {
     return List.of("sign", "mzdiff").contains(Schema.plain(name));
+  }
+
+  /// Whether a column of this name may end some rows with a yes or a no.
+  public static boolean isFlag(String name) {
+    return BARE_FLAG.matcher(Schema.plain(name)).matches();
   }
 
   /// Flink and Paimon write `-D` and `-U`.

@@ -2,6 +2,7 @@ package reach.load.row;
 
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import reach.load.input.BadInput;
 import reach.load.input.ReadOptions;
 
@@ -18,10 +19,19 @@ public final class PairCheck {
           "Grand Count",
           "Subtotal");
 
+  private static final Pattern ID_AND_DATE =
+      Pattern.compile("(?=\\S*[\\d@])\\S+ +\\d{4}-\\d\\d-\\d\\d.*");
+
+  private static final Pattern CLOSING_NOTE =
+      Pattern.compile("\\(?(\\d+|no) rows?( selected| affected)?[.)]*");
+
   private final Schema schema;
   private final ReadOptions options;
   private final UnsplitLists segments = new UnsplitLists(/* ofHouseholds= */ false);
   private final UnsplitLists households = new UnsplitLists(/* ofHouseholds= */ true);
+  private final ColumnNames columnNames = new ColumnNames();
+  private final Subtotals subtotals = new Subtotals();
+  private long records;
 
   public PairCheck(Schema schema) {
     this.schema = schema;
@@ -58,6 +68,11 @@ public final class PairCheck {
                 + " could be one household or several; give each its own row, or pass --mixed-ids if"
                 + " it is one");
       }
+      if (household.indexOf(' ') >= 0 && ID_AND_DATE.matcher(household).matches()) {
+        throw new BadInput(
+            BadInput.quote(household)
+                + " may be two columns; keep only the ID, or pass --mixed-ids if it is meant");
+      }
     }
   }
 
@@ -69,16 +84,28 @@ public final class PairCheck {
     if (options.verbatimIds) {
       return;
     }
-    if (!options.mixedIds && !household.isEmpty() && schema.mayNameHousehold(household)) {
+    String segment = isOneStoredSegment(columns, ids) ? ids.getFirst() : "";
+    if (!options.mixedIds && !household.isEmpty() && isHeaderOrNote(segment, household)) {
       throw new BadInput(
           BadInput.quote(household)
-              + " looks like the header of a joined file; remove the row, or pass --mixed-ids if it is meant");
+              + " looks like the header of a joined file, or a note; remove the row, or pass --mixed-ids if it is meant");
     }
-    if (!columns.listed() && isOneStoredSegment(columns, ids) && isTotal(ids.getFirst())) {
+    if (isTotal(segment) || subtotals.includes(segment, household)) {
       throw new BadInput(
           "%s looks like a row of totals; remove the row, or pass --allow-segment %1$s if it is meant"
-              .formatted(BadInput.quote(ids.getFirst())));
+              .formatted(BadInput.quote(segment)));
     }
+    records++;
+  }
+
+  /// A household such as `u32` is no type unless its segment is one too.
+  private boolean isHeaderOrNote(String segment, String household) {
+    return schema.mayNameHousehold(household)
+        || columnNames.standsOut(segment, household)
+        || (records == 0
+            && ColumnNames.isType(household)
+            && (segment.equalsIgnoreCase("string") || ColumnNames.isType(segment)))
+        || (household.indexOf(' ') >= 0 && CLOSING_NOTE.matcher(household).matches());
   }
 
   private boolean isOneStoredSegment(IdColumns columns, List<String> ids) {

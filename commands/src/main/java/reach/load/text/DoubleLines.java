@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import reach.load.row.ColumnNames;
 
 /// Finds a line of a list that holds more than one ID: two columns with a space between them, or
 /// the seam of two joined files, of which the first had no last line end.

@@ -183,8 +183,8 @@ public final class JsonRows {
   }
 
   private static void check(OtherColumns others, String path, JsonNode node) {
-    if (node.isString()) {
-      others.checkValue(path, node.stringValue());
+    if (node.isString() || node.isBoolean()) {
+      others.checkValue(path, node.asString());
     } else if (node.isArray()) {
       node.forEach(item -> check(others, path, item));
     } else {

@@ -60,6 +60,16 @@ final class ListShape {
   private static final Pattern MARKUP =
       Pattern.compile("(?i)<(\\?xml|!doctype|html|(\\w+)>.*</\\2>).*");
 
+  /// What servers and tools answer in one word.
+  private static final Pattern FAILURE =
+      Pattern.compile(
+          "(?i)(forbidden|unauthori[sz]ed|fail(ed|ure)|timeout|nosuch(key|bucket)|not[_-]?found"
+              + "|[a-z._-]*(denied|unavailable|exception)|((?-i:[A-Z][a-z]{2,}))*error)([.!]|:.*)?");
+
+  /// Any word that is not in small letters, or the status of a failed request.
+  private static final Pattern LIKE_FAILURE =
+      Pattern.compile("\\p{Lu}[\\p{L}_.:!-]+|40[0134]|429|50[0234]");
+
   private final int size;
   private final int codes;
   private final boolean hasZero;
@@ -168,6 +178,11 @@ final class ListShape {
       return true;
     }
     var shape = new ListShape(new LinkedHashSet<>(lines));
+    if (shape.size == 1
+        && (FAILURE.matcher(lines.getFirst()).matches()
+            || (!trustsNames && LIKE_FAILURE.matcher(lines.getFirst()).matches()))) {
+      return true;
+    }
     return lines.size() <= MOST_PHRASES
         && shape.codes == 0
         && 2 * lines.stream().filter(line -> line.contains(" ")).count()

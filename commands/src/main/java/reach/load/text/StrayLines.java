@@ -14,8 +14,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reach.load.input.BadInput;
 import reach.load.input.ReadOptions;
+import reach.load.row.ColumnNames;
 import reach.load.row.IdColumns;
 import reach.load.row.Ids;
+import reach.load.row.Subtotals;
 
 /// Refuses a line of text that has a row's width, and yet may be a comment, a closing note or a
 /// second header. It is known by being unlike the first rows.
@@ -29,14 +31,14 @@ final class StrayLines {
   private static final int FEWEST_ABOVE_TRAILER = 3;
   private static final int CELLS_COMPARED = 500;
 
-  private static final Pattern SIZED_TYPE =
-      Pattern.compile("(?i)(u?int|float|utf|n?varchar|[iu](?=32|64))\\d{1,3}");
-
-  private static final Pattern SUBTOTAL = Pattern.compile("(?i)\\W*((sub)?total|count|sum)\\W*");
+  /// The labels with which programs start a closing record.
+  private static final Pattern TRAILER =
+      Pattern.compile("(?i)(trl|trlr|trailer|eof|ftr|footer)[\\W_]?\\d+");
 
   private final IdColumns columns;
   private final ReadOptions options;
   private final ColumnNames columnNames = new ColumnNames();
+  private final Subtotals subtotals = new Subtotals();
   private final SequencedSet<String> households = new LinkedHashSet<>();
   private final SequencedSet<String> firstCells = new LinkedHashSet<>();
   private final Set<String> firstStems = new HashSet<>();
@@ -60,7 +62,6 @@ final class StrayLines {
   private String lastSegment = "";
   private String lastHousehold = "";
   private long rows;
-  private long rowsOfLastSegment;
 
   StrayLines(TextHeader header, ReadOptions options) {
     this.columns = header.columns();
@@ -88,7 +89,7 @@ final class StrayLines {
     List<String> households = header.cells(header.columns().household());
     List<String> segments = header.cells(header.columns().segment());
     return ListShape.mayBeHeader(households)
-        && (SIZED_TYPE.matcher(households.getFirst()).matches()
+        && (ColumnNames.isType(households.getFirst())
             || (households.size() > FEWEST_BESIDE_SEGMENTS
                 && ListShape.mayBeHeader(segments)
                 && segments.lastIndexOf(segments.getFirst()) == 0
@@ -102,12 +103,12 @@ final class StrayLines {
     }
   }
 
-  /// Judges a list that has no header, and all of whose lines are in the sample.
+  /// Judges a list, all of whose lines are in the sample.
   void checkWhole(TextHeader header) {
-    if (header.line() == 0
-        && header.names().size() == 1
+    if (header.names().size() == 1
+        && columns.isStored(columns.household())
         && !(options.verbatimIds || options.mixedIds || options.erasing)
-        && ListShape.mayBeMessage(header.cells(0), !options.replacing)) {
+        && ListShape.mayBeMessage(header.cells(0), !options.replacing || header.line() > 0)) {
       throw new BadInput(
           "it starts with %s and has no line like an ID, so it may be the message of a failed export; export it again, or pass --mixed-ids if its lines are IDs"
               .formatted(BadInput.quote(header.cells(0).getFirst())));
@@ -136,21 +137,14 @@ final class StrayLines {
           isTotal(first) ? "looks like a row of totals" : "looks like a comment",
           columns.segment() == 0 ? "--allow-segment " + BadInput.quote(first) : "--mixed-ids");
     }
-    if (!segment.equals(lastSegment)) {
-      if (isSubtotal(segment, household) && !options.allowedSegments.contains(segment)) {
-        throw refusal(
-            row,
-            written,
-            "looks like a row of totals",
-            "--allow-segment " + BadInput.quote(segment));
-      }
-      rowsOfLastSegment = 0;
+    if (subtotals.includes(segment, household) && !options.allowedSegments.contains(segment)) {
+      throw refusal(
+          row, written, "looks like a row of totals", "--allow-segment " + BadInput.quote(segment));
     }
     if (columns.isStored(columns.household()) && !options.mixedIds) {
       checkHousehold(row, written, household, segment, below);
       checkOneId(row, written, household, below);
     }
-    rowsOfLastSegment++;
     lastSegment = segment;
     lastHousehold = household;
     rows++;
@@ -158,7 +152,7 @@ final class StrayLines {
 
   private void checkHousehold(
       CsvRecord row, String written, String household, String segment, Lookahead below) {
-    if (columnNames.standsOut(household)) {
+    if (columnNames.standsOut(columns.isStored(columns.segment()) ? segment : "", household)) {
       throw refusal(row, written, "looks like the header of a joined file", "--mixed-ids");
     }
     if (rows == 0 && startsWithTypes) {
@@ -173,6 +167,14 @@ final class StrayLines {
           written,
           "is unlike the other rows and ends in their count, so it may be a trailer",
           "--mixed-ids");
+    }
+    if (rows > 0
+        && !isOfTheList(segment)
+        && !haveOneLabel(household, lastHousehold)
+        && hasTrailersLabel(household)
+        && !below.hasNext()) {
+      throw refusal(
+          row, written, "is unlike the other rows, so it may be a trailer", "--mixed-ids");
     }
     boolean mayBeComment = columns.household() == 0 && IdShape.isComment(household);
     if ((mayBeComment || !isOfTheList(segment))
@@ -208,22 +210,6 @@ final class StrayLines {
     }
   }
 
-  /// As in `cars Count,40`: the segment above with a word, and a number unlike the households.
-  private boolean isSubtotal(String segment, String household) {
-    if (rows == 0
-        || segment.indexOf(' ') < 0
-        || !(segment.startsWith(lastSegment + " ") || segment.endsWith(" " + lastSegment))
-        || RowCount.labelLength(household) > 0) {
-      return false;
-    }
-    boolean counts = household.equals(Long.toString(rowsOfLastSegment));
-    boolean saysSo = SUBTOTAL.matcher(segment.replace(lastSegment, "")).matches();
-    boolean isUnlike =
-        RowCount.labelLength(lastHousehold) > 0
-            || Math.abs(household.length() - lastHousehold.length()) > 1;
-    return isUnlike ? counts || saysSo : counts && saysSo;
-  }
-
   /// Whether it alone ends in the count of rows, as `TRL0000006` does below six other codes. A
   /// random code may do so by chance, but hardly after zeros.
   private boolean mayBeTrailer(String household) {
@@ -234,6 +220,14 @@ final class StrayLines {
       return false;
     }
     return !(shape.isAsRandom(household) && RowCount.ends(lastHousehold, rows - 1))
+        && firstByLabel.getOrDefault(labelOf(household), household).equals(household);
+  }
+
+  private boolean hasTrailersLabel(String household) {
+    return !household.isEmpty()
+        && "TEF".indexOf(household.charAt(0)) >= 0
+        && TRAILER.matcher(household).matches()
+        && !shape.isAsRandom(household)
         && firstByLabel.getOrDefault(labelOf(household), household).equals(household);
   }
 

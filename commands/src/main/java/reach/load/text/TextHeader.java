@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import reach.api.IdLimits;
 import reach.load.input.BadInput;
 import reach.load.input.ReadOptions;
+import reach.load.row.ColumnNames;
 import reach.load.row.IdColumns;
 import reach.load.row.Ids;
 import reach.load.row.RowSink;

@@ -2,8 +2,6 @@ package reach.load.folder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,8 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
-import reach.base.Refusal;
 import reach.load.Loaded;
 
 /// Which of a folder's files are loaded, refused and skipped.
@@ -236,7 +232,7 @@ class FolderTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "day=2"})
   void anEarlierJobsSuccessDoesNotVouchForTheNext(String loaded) throws IOException {
-    String staged = "_temporary/0/task_1/day=2/part-1.csv";
+    String staged = "_temporary/0/task_1/day=2/part-0.csv";
     write("day=2/part-0.csv", HEADER + "a,h1\n");
     write(staged, HEADER + "a,h2\n");
     write("_SUCCESS", "");
@@ -250,9 +246,6 @@ class FolderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it looks like the leftovers of a finished job",
-      withExceptions = MultipleFailuresError.class)
   void aCopyThatHasLostItsTimesIsStillRefusedAsUnfinished() throws IOException {
     String staged = "_temporary/0/task_1/part-1.csv";
     write("part-0.csv", HEADER + "a,h1\n");
@@ -260,8 +253,7 @@ class FolderTest {
     write("_SUCCESS", "");
     date(staged, "2027-01-02T03:00:00Z");
     date("_SUCCESS", "2027-01-02T03:00:00Z");
-    Refusal refusal = catchThrowableOfType(Refusal.class, () -> Loaded.files(folder));
-    assertSoftly(promise -> promise.assertThat(refusal).hasMessageContaining("has not finished"));
+    assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContaining("has not finished");
   }
 
   private void date(String path, String time) throws IOException {

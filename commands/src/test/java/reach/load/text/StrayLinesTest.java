@@ -162,7 +162,6 @@ class StrayLinesTest {
   }
 
   @Test
-  @ExpectedToFail("The trailer is a valid ID")
   void aTrailerThatIsACodeAndCountsNothingIsNoHousehold() {
     assertThat(Loaded.text("CUS101\nCUS102\nCUS103\nTRL999\n", "--segment=a").pairs())
         .doesNotContain("a>TRL999");
@@ -297,7 +296,6 @@ class StrayLinesTest {
   }
 
   @Test
-  @ExpectedToFail("The header is a valid pair")
   void aSecondHeaderAmongWordsIsNoPair() {
     assertThat(Loaded.text("segment,household\ncars,ann\naudience,subscriber\n").pairs())
         .doesNotContain("audience>subscriber");

@@ -1,10 +1,10 @@
-package reach.load.text;
+package reach.load.row;
 
 import java.util.regex.Pattern;
 
 /// Finds the name of a column among one input's households, where joining files has left a header
 /// with other names than the first.
-final class ColumnNames {
+public final class ColumnNames {
   private static final Pattern NAME =
       Pattern.compile(
           "[A-Z]?[a-z]+([A-Z][a-z]+)*(Id|ID|Code|Key|Name|Hash)s?"
@@ -13,24 +13,41 @@ final class ColumnNames {
               + "|(u|uu|hh|user|device|customer|cookie|ma|household|seg|segment|audience)?ids?"
               + "|(e-?mail|household|hh|user|segment|seg|audience)s?|idfa|md5|sha1|sha256)");
 
+  /// Words that may each be an ID, but hardly both in one row.
+  private static final Pattern PAIR_OF_NAMES =
+      Pattern.compile(
+          "(?i)(audience|segment|cohort|list|group|tag|category)s?,"
+              + "(subscriber|member|customer|person|contact|device|visitor|profile|account)s?");
+
+  private static final Pattern SIZED_TYPE =
+      Pattern.compile("(?i)(u?int|float|utf|n?varchar|[iu](?=32|64))\\d{1,3}");
+
   private static final int LONGEST = 31;
 
   /// A bit for each length at which a household has been a word.
   private int wordLengths;
 
-  static boolean isName(String cell) {
+  /// Whether it is a column's type, as a second line of the header may give.
+  public static boolean isType(String cell) {
+    return SIZED_TYPE.matcher(cell).matches();
+  }
+
+  public static boolean isName(String cell) {
     return NAME.matcher(cell).matches();
   }
 
   /// IDs of letters spell a name now and then. So only the first word of each length is judged.
-  boolean standsOut(String household) {
+  ///
+  /// @param segment empty unless the row has a cell for it
+  public boolean standsOut(String segment, String household) {
     if (household.length() > LONGEST || !isWord(household)) {
       return false;
     }
     int bit = 1 << household.length();
     boolean isFirst = (wordLengths & bit) == 0;
     wordLengths |= bit;
-    return isFirst && isName(household);
+    return (isFirst && isName(household))
+        || (!segment.isEmpty() && PAIR_OF_NAMES.matcher(segment + "," + household).matches());
   }
 
   /// Whether it has no digit, or its first is that of a digest's name.
