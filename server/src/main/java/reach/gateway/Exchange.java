@@ -68,7 +68,7 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   private Duration timeout = Duration.ofMillis(Limits.TIMEOUT_MS);
   private byte @Nullable [] readEarly;
   private boolean reading;
-  private boolean answered;
+  private volatile boolean answered;
   private Consumer<Supplier<Deadline>> tokenCheck = _ -> {};
   private volatile @Nullable Caller caller;
 
@@ -107,11 +107,11 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   }
 
   /// Checks the request's token now, and again once its body has been read.
-  ///
-  /// @param check refuses a bad token, and may wait until the deadline that it is given
-  void authorize(Function<Supplier<Deadline>, Caller> check) {
-    tokenCheck = deadline -> caller = check.apply(deadline);
-    tokenCheck.accept(this::statedDeadline);
+  void authorize(Access access, String route, Access.Right right) {
+    String header = context.header(Header.AUTHORIZATION);
+    caller = access.check(header, route, right, this::statedDeadline, name -> upload.setAttribute(AccessLog.TOKEN, name));
+    // A later check may outlast the answer, after which Jetty has recycled the request.
+    tokenCheck = deadline -> caller = access.check(header, route, right, deadline, _ -> {});
   }
 
   Caller caller() {
@@ -311,6 +311,9 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   /// must not undo. A sender whose token has ended counts as gone, and finding that out may take a
   /// read of the catalog. Any thread may ask, once the body has been read.
   boolean senderHasGone() {
+    if (answered) {
+      return true;
+    }
     try {
       checkToken(stepDeadline());
     } catch (Refusal refusal) {

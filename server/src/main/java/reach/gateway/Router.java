@@ -89,14 +89,7 @@ final class Router {
                   queues.queries()::overloadedSince,
                   () -> lostQuorum.get().isPresent())) {
             lostQuorum.get().ifPresent(Router::unavailable);
-            exchange.authorize(
-                deadline ->
-                    access.check(
-                        context.header("Authorization"),
-                        route,
-                        right,
-                        deadline,
-                        name -> Upload.of(context).setAttribute(AccessLog.TOKEN, name)));
+            exchange.authorize(access, route, right);
             if (path.startsWith("/v1/") && !path.equals(INIT)) {
               backend.obstacle().get().ifPresent(Router::unavailable);
             }

@@ -35,6 +35,14 @@ class RevocationTest extends WithGateway {
     secret = json(server.post("/v1/tokens", leaver), 201).get("token").asString();
   }
 
+  @Test
+  void theLogMayAskAfterASenderWhoseRequestHasEnded() {
+    json(server.upload("segment,household\na,h\n"), 200);
+    json(server.get("/v1/fence"), 200);
+
+    assertThat(server.lastSenderHasGone.getAsBoolean()).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -135,6 +135,7 @@ final class TestGateway implements AutoCloseable, Queries {
   volatile Runnable beforeQueue = () -> {};
   volatile Runnable beforeAnswer = () -> {};
   volatile Runnable beforeAppend = () -> {};
+  volatile BooleanSupplier lastSenderHasGone = () -> false;
   volatile Runnable beforeTotal = () -> {};
   final List<Command.Waiter> waiters = new CopyOnWriteArrayList<>();
   final RoaringBitmap empty = new RoaringBitmap();
@@ -401,6 +402,7 @@ final class TestGateway implements AutoCloseable, Queries {
 
   private Saved append(
       BlockParts parts, ChangeRequest request, BooleanSupplier senderHasGone, Deadline deadline) {
+    lastSenderHasGone = senderHasGone;
     leftToAppend = deadline.remaining();
     beforeAppend.run();
     deadline.check("the log");
