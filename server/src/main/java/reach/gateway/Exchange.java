@@ -109,7 +109,13 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   /// Checks the request's token now, and again once its body has been read.
   void authorize(Access access, String route, Access.Right right) {
     String header = context.header(Header.AUTHORIZATION);
-    caller = access.check(header, route, right, this::statedDeadline, name -> upload.setAttribute(AccessLog.TOKEN, name));
+    caller =
+        access.check(
+            header,
+            route,
+            right,
+            this::statedDeadline,
+            name -> upload.setAttribute(AccessLog.TOKEN, name));
     // A later check may outlast the answer, after which Jetty has recycled the request.
     tokenCheck = deadline -> caller = access.check(header, route, right, deadline, _ -> {});
   }

@@ -165,10 +165,12 @@ class ShrinkingTest extends WithStores {
   }
 
   @Test
-  void soAreThoseThatSuchACommitPutsUnderItsPrefix() {
+  void aPrefixsCommitIsJudgedAgainAfterOneThatMayAddUnderIt() {
+    server.segmentSize = 1;
     load = change("/v1/loads", "{'mode': 'replace', 'prefix': 'app/'}").get("load").asString();
     stage("app/games", 7_000, 0);
-    problem(commitInOneTurnWith("app/music"), 409);
+    json(commitInOneTurnWith("app/music"), 200);
+    assertThat(laterAttempts).hasValue(1);
   }
 
   @Test
