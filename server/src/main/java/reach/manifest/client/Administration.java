@@ -297,6 +297,7 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
     manifest.head(deadline);
     Layout known = manifest.layout();
     var _ = ViewChanges.forget(known, node);
+    ViewChanges.requireAnotherGateway(known, node);
     if (manifest.isDeputy(node)) {
       throw new Refusal(
           Reason.CONFLICT, node + " is a deputy, and must keep running although it is drained");
