@@ -107,11 +107,7 @@ record Access(FoundingToken foundingToken, IssuedSecrets tags, Authenticator tok
       onName.accept("(founding)");
       return Caller.UNLIMITED;
     }
-    Token token =
-        issued.orElseThrow(
-            () ->
-                new Refusal(
-                    Reason.UNAUTHENTICATED, "the token is wrong or revoked, or has expired"));
+    Token token = issued.orElseThrow(Access::noSuchToken);
     onName.accept(token.name());
     if (tags.hasEnded(secret)) {
       throw new Refusal(
@@ -125,6 +121,18 @@ record Access(FoundingToken foundingToken, IssuedSecrets tags, Authenticator tok
       throw new Refusal(Reason.FORBIDDEN, "a token with prefixes may not do this");
     }
     return Caller.of(token);
+  }
+
+  /// For a caller that has passed [#check]. Never blocks.
+  void refuseIfKnownToHaveEnded(Caller caller) {
+    String bearer = caller.bearer();
+    if (bearer != null && tokens.isKnownToHaveEnded(bearer)) {
+      throw noSuchToken();
+    }
+  }
+
+  private static Refusal noSuchToken() {
+    return new Refusal(Reason.UNAUTHENTICATED, "the token is wrong or revoked, or has expired");
   }
 
   private Optional<Token> find(String secret, Supplier<Deadline> deadline) {

@@ -70,6 +70,7 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   private boolean reading;
   private volatile boolean answered;
   private Consumer<Supplier<Deadline>> tokenCheck = _ -> {};
+  private Runnable knownTokenCheck = () -> {};
   private volatile @Nullable Caller caller;
 
   /// Why the token no longer counted when a wait asked after the sender.
@@ -118,6 +119,7 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
             name -> upload.setAttribute(AccessLog.TOKEN, name));
     // A later check may outlast the answer, after which Jetty has recycled the request.
     tokenCheck = deadline -> caller = access.check(header, route, right, deadline, _ -> {});
+    knownTokenCheck = () -> access.refuseIfKnownToHaveEnded(caller());
   }
 
   Caller caller() {
@@ -317,11 +319,21 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   /// must not undo. A sender whose token has ended counts as gone, and finding that out may take a
   /// read of the catalog. Any thread may ask, once the body has been read.
   boolean senderHasGone() {
+    return hasGoneBy(() -> checkToken(stepDeadline()));
+  }
+
+  /// The same by the tokens as they are known, so it never blocks. It is for the log, which asks
+  /// each request of a block in turn, and reads the catalog once for all.
+  boolean senderIsKnownToHaveGone() {
+    return hasGoneBy(knownTokenCheck);
+  }
+
+  private boolean hasGoneBy(Runnable checkOfToken) {
     if (answered) {
       return true;
     }
     try {
-      checkToken(stepDeadline());
+      checkOfToken.run();
     } catch (Refusal refusal) {
       tokenRefusal = refusal;
       return true;

@@ -169,7 +169,7 @@ final class Idempotency {
   Saved append(BlockParts parts, ChangeRequest request, Deadline deadline) {
     return turnTaking.commit(
         request,
-        next -> backend.blocks().append(parts, next, exchange::senderHasGone, deadline),
+        next -> backend.blocks().append(parts, next, exchange::senderIsKnownToHaveGone, deadline),
         deadline);
   }
 

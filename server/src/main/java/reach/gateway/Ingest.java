@@ -335,7 +335,7 @@ final class Ingest {
     }
     var erasure = new ChangeRequest(null, new ChangeRequest.Erase());
     var parts = BlockParts.of(ErasureSlices.of(missed, sharding));
-    var _ = backend.blocks().append(parts, erasure, exchange::senderHasGone, deadline);
+    var _ = backend.blocks().append(parts, erasure, exchange::senderIsKnownToHaveGone, deadline);
   }
 
   private DigestSettings readDigestSettings(Exchange exchange) {

@@ -125,6 +125,8 @@ record RevertLoad(
 
   private Saved append(BlockParts parts, ChangeRequest step) {
     ChangeRequest own = exchange.caller().sending(step);
-    return backend.blocks().append(parts, own, exchange::senderHasGone, exchange.deadline());
+    return backend
+        .blocks()
+        .append(parts, own, exchange::senderIsKnownToHaveGone, exchange.deadline());
   }
 }

@@ -24,6 +24,7 @@ import reach.manifest.ChangeRequest;
 import reach.manifest.IdempotencyKey;
 import reach.manifest.Outcome;
 import reach.manifest.Verdict;
+import reach.manifest.client.Authenticator;
 import reach.manifest.client.BlockPace;
 import reach.manifest.client.ManifestClient;
 import reach.runtime.Coalescer;
@@ -94,7 +95,8 @@ public final class BlockWriter {
     return append(parts, request, () -> false, deadline);
   }
 
-  /// @param senderHasGone asked just before each commit, which is then made without this change
+  /// @param senderHasGone asked just before each commit, which is then made without this change. It
+  ///   must not block.
   public Saved append(
       BlockParts parts, ChangeRequest request, BooleanSupplier senderHasGone, Deadline deadline) {
     require(
@@ -179,7 +181,8 @@ public final class BlockWriter {
   }
 
   /// Refuses the requests whose senders have gone, and returns whether there were any.
-  private static boolean refuseForsaken(List<Waiting> block) {
+  private boolean refuseForsaken(List<Waiting> block, Deadline deadline) {
+    new Authenticator(manifest).refreshForCommit(deadline);
     List<Waiting> forsaken =
         block.stream().filter(each -> each.senderHasGone().getAsBoolean()).toList();
     var refusal = new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
@@ -188,20 +191,20 @@ public final class BlockWriter {
   }
 
   private void commit(List<Waiting> block) {
-    if (refuseForsaken(block)) {
-      return;
-    }
     Deadline latest =
         block.stream()
             .map(Waiting::deadline)
             .max(Comparator.comparing(Deadline::remaining))
             .orElseThrow();
+    if (refuseForsaken(block, latest)) {
+      return;
+    }
     Outcome outcome =
         committer
             .commit(
                 BlockParts.join(block.stream().map(Waiting::parts).toList()),
                 block.stream().map(Waiting::request).toList(),
-                () -> !refuseForsaken(block),
+                () -> !refuseForsaken(block, latest),
                 latest)
             .orElse(null);
     if (outcome == null) {

@@ -43,6 +43,24 @@ class RevocationTest extends WithGateway {
     assertThat(server.lastSenderHasGone.getAsBoolean()).isTrue();
   }
 
+  @Test
+  void theLogsQuestionAfterEachSenderReadsNothing() {
+    var commands = new AtomicInteger();
+    server.beforeAppend =
+        () -> {
+          // Longer than the tokens are trusted.
+          await().pollDelay(Duration.ofMillis(1_100)).forever().until(() -> true);
+          server.beforeCommand = commands::incrementAndGet;
+          assertThat(server.lastSenderHasGone.getAsBoolean()).isFalse();
+          server.beforeCommand = () -> {};
+        };
+
+    var batch = BodyPublishers.ofString("segment,household\na,h");
+    json(server.send(asLeaver("/v1/batches").POST(batch)), 200);
+
+    assertThat(commands).hasValue(0);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

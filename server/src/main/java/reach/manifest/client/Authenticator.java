@@ -3,6 +3,7 @@ package reach.manifest.client;
 import java.util.Optional;
 import reach.base.Deadline;
 import reach.manifest.Token;
+import reach.wire.FormatLevel;
 
 /// Finds the token that has a secret, among those of the catalog.
 ///
@@ -13,14 +14,29 @@ public record Authenticator(ManifestClient manifest) {
   /// The token with this secret, unless it has expired. A new token works at once, and a revoked
   /// one for a second more.
   public Optional<Token> authenticate(String secret, Deadline deadline) {
-    if (manifest.tokensAreOld() || lastKnownToken(secret).isEmpty()) {
+    String digest = Token.digest(secret);
+    if (manifest.tokensAreOld() || lastKnownToken(digest).isEmpty()) {
       manifest.head(deadline);
     }
-    return lastKnownToken(secret).filter(token -> !token.hasExpired());
+    return lastKnownToken(digest).filter(token -> !token.hasExpired());
   }
 
-  private Optional<Token> lastKnownToken(String secret) {
-    String digest = Token.digest(secret);
+  /// Whether the token with this [Token#sha256], which was once valid, is so no more. Never blocks.
+  public boolean isKnownToHaveEnded(String digest) {
+    return lastKnownToken(digest).map(Token::hasExpired).orElse(true);
+  }
+
+  /// Makes [#isKnownToHaveEnded] current enough for a commit. From format level 8 the catalog
+  /// checks the token itself.
+  public void refreshForCommit(Deadline deadline) {
+    if (FormatLevel.current() < FormatLevel.SECOND
+        && manifest.tokensAreOld()
+        && !manifest.layout().view().tokens().isEmpty()) {
+      manifest.head(deadline);
+    }
+  }
+
+  private Optional<Token> lastKnownToken(String digest) {
     return manifest.layout().view().tokens().stream()
         .filter(t -> t.sha256().equals(digest))
         .findAny();
