@@ -409,7 +409,8 @@ final class TestGateway implements AutoCloseable, Queries {
     if (senderHasGone.getAsBoolean()) {
       throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
     }
-    return commit(parts, request);
+    long first = backend.manifest().requireRoom(request, deadline);
+    return first > 0 ? new Saved(first, true) : commit(parts, request);
   }
 
   private synchronized Saved commit(BlockParts parts, ChangeRequest request) {

@@ -76,6 +76,9 @@ public final class Harness {
         description = "Adds a client that refreshes a prefix and reverts segments.")
     boolean reverts;
 
+    @Option(names = "--guards", description = "With --reverts: tries the guard against shrinking.")
+    boolean guards;
+
     private final List<Questions> asked = new ArrayList<>();
 
     /// Set when an older build runs first, since it would refuse the changes.
@@ -114,7 +117,7 @@ public final class Harness {
       Workload.Script described =
           details ? DetailWorkload.around(faults, http, urls, data) : faults;
       Workload.Script script =
-          reverts ? RevertWorkload.around(described, http, urls, data) : described;
+          reverts ? RevertWorkload.around(described, http, urls, data, guards) : described;
       try (History history = new History(file, data)) {
         Questions questions =
             new Questions(data, first == 0 && changes.isEmpty() && !expiry && !details && !reverts);

@@ -75,13 +75,13 @@ final class RevertWorkload {
 
   /// The same script, with this workload beside it.
   static Workload.Script around(
-      Workload.Script script, Http http, List<String> urls, Dataset data) {
+      Workload.Script script, Http http, List<String> urls, Dataset data, boolean guards) {
     return workload -> {
       var own = new RevertWorkload(http, urls, data);
       own.loadLarge(Math.min(data.households() / 2, 1_000_000));
       var recorder = new Recorder(http, urls, workload.history(), data);
       try (var crew = new Crew(recorder, new SplittableRandom(data.seed()))) {
-        crew.hire(1, PAUSE, (_, _) -> own.step());
+        crew.hire(1, PAUSE, (_, _) -> own.step() && (!guards || own.tryTheGuard()));
         script.play(workload);
       } finally {
         workload.history().add(new Event.Undone(own.reverts, own.refreshes, own.faults));
@@ -105,6 +105,28 @@ final class RevertWorkload {
       case 3, 4 -> refresh();
       case 5 -> erase();
       default -> sendBatch();
+    }
+    return faults.isEmpty();
+  }
+
+  /// The guard against shrinking must refuse a few rows for the large segment, and take a
+  /// replacement that loses nobody.
+  private boolean tryTheGuard() throws InterruptedException {
+    String load = send("/v1/loads", "{\"mode\":\"replace\"}").required("load").asString();
+    String segment = random.nextBoolean() ? large : anySmall();
+    BitSet households = someHouseholds();
+    if (!segment.equals(large)) {
+      households.or(states.getLast().of(segment));
+    }
+    send("/v1/batches?load=" + load, "segment,household\n" + rows(segment, households, ""));
+    String commit = "/v1/loads/" + load + "/commit";
+    if (segment.equals(large)) {
+      send("POST", commit, "{}", 409);
+      record(send("DELETE", "/v1/loads/" + load, "", 200), states.getLast().segments);
+    } else {
+      Map<String, BitSet> next = new HashMap<>(states.getLast().segments);
+      next.put(segment, households);
+      record(send(commit, "{}"), next);
     }
     return faults.isEmpty();
   }
@@ -223,15 +245,20 @@ final class RevertWorkload {
     }
   }
 
+  private JsonNode send(String path, String body) throws InterruptedException {
+    return send("POST", path, body, 200);
+  }
+
   /// Repeats a change under one key until it is answered. It often hangs up on the first attempt,
   /// which leaves the work half done at one gateway for another to finish.
-  private JsonNode send(String path, String body) throws InterruptedException {
-    var change = new Http.Keyed("POST", path, body, UUID.randomUUID().toString());
+  private JsonNode send(String method, String path, String body, int status)
+      throws InterruptedException {
+    var change = new Http.Keyed(method, path, body, UUID.randomUUID().toString());
     if (random.nextInt(3) == 0) {
       http.change(anyUrl(), change, Duration.ofMillis(1 + random.nextInt(HASTY_MILLIS)));
     }
     Http.Raw raw = persist(() -> http.change(anyUrl(), change, Http.PATIENCE), Http::parse);
-    if (raw.status() != 200) {
+    if (raw.status() != status) {
       throw new NoProgress(path + " gave " + raw);
     }
     return Http.JSON.readTree(raw.body());

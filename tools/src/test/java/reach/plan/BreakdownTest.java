@@ -152,6 +152,7 @@ class BreakdownTest {
       ReachAnswer fair = countedAsFair(request, seed);
       assertThat(fair.exact()).isEqualTo(exact || !sampled);
       for (ReachAnswer answer : List.of(fair, lab.reach(request, Ask.seeded(seed)))) {
+        assertThat(answer.exact() || !fair.exact()).as("exact wherever a fair count is").isTrue();
         var margin = within(answer.exact() ? 0 : depth.getFirst() / 50);
         assertThat(answer.targetHouseholds())
             .isCloseTo(members, within(answer.exact() ? 0 : members / 50));
