@@ -83,6 +83,8 @@ class ClusterStatesTest extends WithStores {
         new Call(Work.READS_OR_SETS, "POST /v1/reach", "{'segments':['a']}"),
         new Call(Work.READS_OR_SETS, "GET /v1/loads/{id}"),
         new Call(Work.READS_OR_SETS, "GET /v1/erasures/{id}"),
+        new Call(Work.READS_OR_SETS, "POST /v1/feeds/{name}", "{'signs':['a']}"),
+        new Call(Work.READS_OR_SETS, "GET /v1/feeds/{name}"),
         new Call(Work.READS_OR_SETS, "GET /v1/segments"),
         new Call(Work.READS_OR_SETS, "GET /v1/snapshot"),
         new Call(Work.READS_OR_SETS, "GET /v1/pin-period"),

@@ -120,7 +120,7 @@ class S3LoadIT {
   @Test
   void aJobsLeftoversAreJudgedByTheTimesThatS3Lists() throws IOException {
     put("job/day=1/part-0.csv", "segment,household\ns,h1\n");
-    put("job/_temporary/0/task_1/day=1/part-1.csv", "segment,household\ns,h2\n");
+    put("job/_temporary/0/task_1/day=1/part-0.csv", "segment,household\ns,h2\n");
     put("job/_SUCCESS", "");
     assertThat(load("job/day=1").saved()).containsExactly("s>h1");
 
@@ -129,6 +129,10 @@ class S3LoadIT {
     Path success = files.open(ROOT + "job/").resolve("_SUCCESS");
     assertThat(Files.getLastModifiedTime(success).toInstant())
         .isEqualTo(listing.contents().getFirst().lastModified());
+
+    put("job/_temporary/0/task_2/day=1/part-1.csv", "segment,household\ns,h2\n");
+    put("job/_SUCCESS", "");
+    assertThatThrownBy(() -> load("job/day=1")).hasMessageContaining("has not finished");
   }
 
   @Test
