@@ -35,8 +35,16 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 
 ### Plans
 
+- [`AWS_CA_BUNDLE` was ignored](bugs/ca-bundle-is-ignored.md)
+- [More failed exports replaced their segments](bugs/failed-parts-replace-segments.md)
+- [An S3 folder named `data` was refused to keys for just that folder](bugs/folder-named-data-is-refused.md)
+- [A Kafka consumer replayed a mirror, or a topic whose offsets and folder were lost](bugs/kafka-consumer-replays-a-mirror.md)
 - [A plan in a local target stopped far short of `k`](bugs/plan-stops-short-in-target.md)
 - [A plan among 16,000 disjoint segments was never answered](bugs/plan-among-disjoint-segments-never-ends.md)
+- [Parquet and JSON still loaded rows that text refuses](bugs/records-skip-more-checks-of-text.md)
+- [A refusal of one copy of a batch passed for the verdict on all](bugs/refusal-of-one-copy-speaks-for-all.md)
+- [A restarted Kafka consumer skipped messages after a broker lost its log's end](bugs/restarted-kafka-consumer-misses-a-lost-end.md)
+- [Files of segments and rate cards were still misread](bugs/sheets-of-segments-misread.md)
 - [With a high `sketch_pairs`, "exact greedy" dropped a third of the pool](bugs/small-pool-cut-short.md)
 - [A small pool of many tiny segments was too dear for 80 planners](bugs/small-pool-of-many-segments-is-dear.md)
 - [Counting a plan exactly changed its picks](bugs/exact-count-changes-picks.md)
