@@ -11,5 +11,3 @@
 **Cost.** None.
 
 **Test.** `DifferingCopiesTest`. Its first form passed without the fix: both harmed copies gave way at once, so neither could be a source.
-
-**What is left.** `status` does not show a comparison that is under way, and a harmed copy answers until it ends.

@@ -90,8 +90,9 @@ final class StatusText {
     if (node.draining()) {
       return "draining";
     }
-    if (node.converting() != null) {
-      return "converting";
+    String work = node.converting();
+    if (work != null) {
+      return work.split(" ", 2)[0];
     }
     return node.ready() ? "ready" : "catching up";
   }

@@ -158,8 +158,10 @@ final class Statuses {
   private ClusterStatus.Node node(Member member) {
     String name = member.name();
     List<Integer> groups = groupsOf.getOrDefault(name, List.of());
+    String converting = observation.shard(name).map(ShardReport::converting).orElse(null);
     boolean ready =
         observation.report(name).filter(Heartbeat.Report::otherRolesReady).isPresent()
+            && converting == null
             && !observation.hasFailingDisk(name)
             && (!member.has(Role.LOG) || observation.hasAllBlocks(name))
             && groups.stream().allMatch(group -> observation.isCurrent(name, group));
@@ -179,7 +181,7 @@ final class Statuses {
         groups.size(),
         observation.log(name).map(LogNode.Report::bytes).orElse(0L)
             + observation.shard(name).map(ShardReport::bytes).orElse(0L),
-        observation.shard(name).map(ShardReport::converting).orElse(null),
+        converting,
         Optional.ofNullable(observation.answers().get(name))
             .map(Heartbeat.Report::version)
             .orElse(null),

@@ -6,7 +6,7 @@ import reach.store.DayDigest;
 import reach.store.Store;
 
 /// Compares a replica's pairs and days with one other copy's, a range of segments at a time. Both
-/// read each range at the same snapshot, and nothing is held in between. For one thread.
+/// read each range at the same snapshot, and nothing is held in between. One thread steps it.
 final class Comparison {
   /// The segments from `first` through `last`.
   record Range(int group, long snapshot, int first, int last) {
@@ -20,7 +20,8 @@ final class Comparison {
   private final Function<Range, DayDigest> other;
   private DayDigest own = DayDigest.EMPTY;
   private DayDigest theirs = DayDigest.EMPTY;
-  private int compared = -1;
+  private volatile boolean differs;
+  private volatile int compared = -1;
 
   Comparison(int group, long stepPairs, Function<Range, DayDigest> other) {
     this.group = group;
@@ -35,6 +36,7 @@ final class Comparison {
     DayDigest given = other.apply(range);
     own = own.plus(range.digestIn(store));
     theirs = theirs.plus(given);
+    differs = own.differsFrom(theirs);
     compared = range.last;
   }
 
@@ -42,7 +44,12 @@ final class Comparison {
     return compared == Integer.MAX_VALUE;
   }
 
+  /// In what has been compared so far.
+  boolean differs() {
+    return differs;
+  }
+
   boolean otherIsSounder() {
-    return isDone() && DayDigest.SOUNDEST_FIRST.compare(theirs, own) < 0;
+    return isDone() && own.givesWayTo(theirs);
   }
 }

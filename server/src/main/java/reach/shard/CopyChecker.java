@@ -1,5 +1,7 @@
 package reach.shard;
 
+import reach.wire.FormatLevel;
+import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,12 +33,19 @@ final class CopyChecker {
   /// A step that took longer than a tenth of this was waiting.
   private static final Duration LONGEST_REST = Duration.ofSeconds(3);
 
+  /// A peer that refuses so often is down or on 0.7.0, and `status` does not wait for it.
+  private static final int MOST_REFUSALS = 3;
+
   private record Pairing(Replica replica, Member peer) {}
 
   private final ShardContext node;
   private final Host host;
   private final Replicas replicas;
-  private final Map<Pairing, Comparison> comparisons = new HashMap<>();
+  private final Map<Pairing, Comparison> comparisons = new ConcurrentHashMap<>();
+
+  /// How many steps in a row each has had refused.
+  private final Map<Pairing, Integer> refused = new ConcurrentHashMap<>();
+
   private int turns;
 
   CopyChecker(ShardContext node, Replicas replicas) {
@@ -57,10 +66,21 @@ final class CopyChecker {
             });
   }
 
+  /// Whether a replica may yet turn out to differ from a peer that answers. `reach upgrade` waits
+  /// for this, so afterwards only a difference that has shown counts.
+  boolean isInDoubt() {
+    boolean upgraded = FormatLevel.current() >= FormatLevel.SECOND;
+    return pairings()
+        .filter(each -> refused.getOrDefault(each, 0) < MOST_REFUSALS)
+        .map(this::comparisonOf)
+        .anyMatch(comparison -> comparison.differs() || !(upgraded || comparison.isDone()));
+  }
+
   /// Takes one comparison a step further, and returns how long to rest.
   Duration step() throws IOException {
-    List<Pairing> all = replicas.working().stream().flatMap(this::pairingsOf).toList();
+    List<Pairing> all = pairings().toList();
     comparisons.keySet().retainAll(all);
+    refused.keySet().retainAll(all);
     List<Pairing> open = all.stream().filter(each -> !comparisonOf(each).isDone()).toList();
     if (open.isEmpty()) {
       return Timing.CHECK_PERIOD;
@@ -70,7 +90,9 @@ final class CopyChecker {
     long startNanos = host.scheduler().clock().nanos();
     try {
       next.replica.store().run(comparison::step);
+      refused.remove(next);
     } catch (Refusal refusal) {
+      refused.merge(next, 1, Integer::sum);
       // It may be down or behind, or still run 0.7.0.
       LOG.debug("No comparison with {} yet: {}", next.peer.name(), refusal.detail());
       return Timing.CHECK_PERIOD.dividedBy(open.size());
@@ -80,14 +102,22 @@ final class CopyChecker {
       next.replica
           .store()
           .markUnusable("its pairs or days differ from those on " + next.peer.name());
+    } else if (comparison.isDone() && comparison.differs()) {
+      // The peer may not know yet. So it is compared until it has been rebuilt.
+      comparisons.remove(next);
+      return Timing.CHECK_PERIOD.dividedBy(open.size());
     }
     long tookNanos = host.scheduler().clock().nanos() - startNanos;
     return Duration.ofNanos(Math.min(REST_TO_WORK * tookNanos, LONGEST_REST.toNanos()));
   }
 
+  private Stream<Pairing> pairings() {
+    return replicas.working().stream().filter(Replica::hadDays).flatMap(this::pairingsOf);
+  }
+
   private Stream<Pairing> pairingsOf(Replica replica) {
     return node.manifest().replicas(replica.claim().group()).stream()
-        .filter(peer -> replica.hadDays() && !peer.name().equals(host.name()))
+        .filter(peer -> !peer.name().equals(host.name()))
         .map(peer -> new Pairing(replica, peer));
   }
 

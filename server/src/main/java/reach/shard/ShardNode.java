@@ -46,6 +46,8 @@ public final class ShardNode implements AutoCloseable {
   /// And at most one a core, or merges would take most of it from applying and queries.
   private static final int MAX_COMPACTORS = 3;
 
+  private static final String COMPARING = "comparing its replicas with the other copies";
+
   private final Host host;
   private final ManifestClient manifest;
   private final Replicas replicas;
@@ -260,7 +262,7 @@ public final class ShardNode implements AutoCloseable {
         manager.withoutRoom(),
         diskHealth.isFailing() || probe.isFailing(),
         manager.spareBytes(),
-        converting.description().orElse(null),
+        converting.description().orElse(copies.isInDoubt() ? COMPARING : null),
         starting,
         HeldHouseholds.of(host, replicas),
         manager.strays(),

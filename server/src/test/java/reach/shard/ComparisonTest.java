@@ -24,24 +24,25 @@ import reach.store.engine.LsmStore;
 
 class ComparisonTest {
   private static final int DAY = 20_000;
+  private static final long LOAD = 1;
   private static final int[] SEGMENTS = {0, 1, 40_000, 900_000};
   private static final RoaringBitmap REVERTED = RoaringBitmap.bitmapOf(40_000);
 
   @TempDir Path dir;
 
   @Test
-  void theCopyThatLostDaysGivesWayAtEveryStageOfTheHarm() throws IOException {
-    try (Store sound = filled("sound");
-        Store harmed = filled("harmed")) {
+  void theCopyThatLostDaysGivesWayWhileTheOtherHasThem() throws IOException {
+    try (Store sound = reverted("sound");
+        Store harmed = reverted("harmed")) {
       do {
-        sound.flush();
-      } while (sound.compact(sound.applied()));
+        harmed.flush();
+      } while (harmed.compact(harmed.applied()));
       assertThat(givesWay(sound, harmed)).isFalse();
       assertThat(givesWay(harmed, sound)).isFalse();
 
       apply(sound);
       apply(harmed, new Change.Redate(Days.NONE, REVERTED));
-      // Its pairs have no day, then a later one, and then they are the only ones left.
+      // Its pairs have no day, then a later one, and then half of them are overdue.
       for (int today : new int[] {DAY + 5, DAY + 30, DAY + 35}) {
         assertThat(givesWay(harmed, sound)).isTrue();
         assertThat(givesWay(sound, harmed)).isFalse();
@@ -54,16 +55,37 @@ class ComparisonTest {
 
   @Test
   @ExpectedToFail(
-      value = "a copy that lost a renewal looks like one that kept a reverted pair's day",
+      value = "the sound copy then looks like one whose pairs expired early",
       withExceptions = AssertionFailedError.class)
+  void theCopyThatLostDaysGivesWayOnceTheOtherHasExpiredThemAll() throws IOException {
+    try (Store sound = reverted("sound");
+        Store harmed = reverted("harmed")) {
+      apply(sound);
+      apply(harmed, new Change.Redate(Days.NONE, REVERTED));
+      for (int today : new int[] {DAY + 5, DAY + 31}) {
+        apply(sound, new Change.Expire(today, 30, REVERTED));
+        apply(harmed, new Change.Expire(today, 30, REVERTED));
+      }
+      assertThat(givesWay(harmed, sound)).isTrue();
+    }
+  }
+
+  /// A revert that both copies still show is no evidence against either.
+  @Test
   void aSoundCopyDoesNotGiveWayToOneThatFellBackToOlderDays() throws IOException {
-    try (Store sound = filled("sound");
-        Store harmed = filled("harmed")) {
+    try (Store sound = reverted("sound");
+        Store harmed = reverted("harmed")) {
       var renewal = new PairBatch();
       renewal.add(Household.of("h0"), SEGMENTS[0]);
       sound.apply(List.of(renewal.slices(new Sharding(1, 1), Change.Pairs.LIVE, DAY + 20)[0]));
       apply(harmed);
-      assertThat(givesWay(sound, harmed)).isFalse();
+      // Its pair has the older day, and then it has expired.
+      for (int today : new int[] {DAY + 29, DAY + 30}) {
+        apply(sound, new Change.Expire(today, 30, RoaringBitmap.bitmapOf(SEGMENTS)));
+        apply(harmed, new Change.Expire(today, 30, RoaringBitmap.bitmapOf(SEGMENTS)));
+        assertThat(givesWay(sound, harmed)).isFalse();
+        assertThat(givesWay(harmed, sound)).isTrue();
+      }
     }
   }
 
@@ -86,6 +108,20 @@ class ComparisonTest {
     }
     assertThat(steps).isGreaterThan(3);
     return comparison.otherIsSounder();
+  }
+
+  /// As a gateway of 0.7.0 reverted it. Half of the segment is a day younger.
+  private Store reverted(String name) throws IOException {
+    Store store = filled(name);
+    for (int half = 0; half < 2; half++) {
+      var batch = new PairBatch();
+      for (int i = 2 + 4 * half; i < 400; i += 8) {
+        batch.add(Household.of("h" + i), REVERTED.first());
+      }
+      store.apply(List.of(batch.slices(new Sharding(1, 1), LOAD, DAY + half)[0]));
+    }
+    apply(store, new Change.Redate(Days.NONE, REVERTED), new Change.Commit(LOAD, DAY, REVERTED));
+    return store;
   }
 
   private Store filled(String name) throws IOException {

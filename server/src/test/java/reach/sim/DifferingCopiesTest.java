@@ -1,5 +1,6 @@
 package reach.sim;
 
+import reach.manifest.ClusterStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.sim.ScenarioTest.play;
 
@@ -7,6 +8,31 @@ import org.junit.jupiter.api.Test;
 import reach.sim.Cluster.Shape;
 
 class DifferingCopiesTest {
+  /// Only the sounder copy compares here, so the others never give way.
+  @Test
+  void statusWaitsWhileCopiesDifferButNotForAPeerThatCannotCompare() {
+    play(
+        new Shape(6, 3, 3, 3, 1, 1, 6),
+        cluster -> {
+          cluster.await("truncation", () -> !cluster.progress().logIsWhole());
+          SimNode sounder = cluster.holders(0).getFirst();
+          sounder.kill();
+          sounder.undatedPairs = -1;
+          sounder.start();
+          cluster.passSeconds(15);
+          for (int second = 0; second < 5; second++) {
+            cluster.passSeconds(1);
+            assertThat(cluster.status().healthy()).isFalse();
+          }
+          assertThat(cluster.status().nodes())
+              .extracting(ClusterStatus.Node::converting)
+              .containsOnlyOnce("comparing its replicas with the other copies");
+
+          cluster.holders(0).subList(1, 3).forEach(peer -> peer.givesDigests = false);
+          cluster.await("health", () -> cluster.status().healthy());
+        });
+  }
+
   @Test
   void aCopyThatGivesWayIsMadeFromTheSounderOne() {
     play(
@@ -19,7 +45,7 @@ class DifferingCopiesTest {
           notUpgraded.givesDigests = false;
           for (int round = 1; round <= 6; round++) {
             harmed.kill();
-            harmed.overduePairs = 1;
+            harmed.undatedPairs = 1;
             harmed.start();
 
             cluster.passSeconds(10);

@@ -1,5 +1,6 @@
 package reach.sim;
 
+import java.util.Map;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -59,7 +60,7 @@ class FakeStore implements Store {
   Runnable pinning = () -> {};
 
   /// The pairs that it claims to have kept past their day.
-  long overduePairs;
+  long undatedPairs;
 
   IntConsumer applying = _ -> {};
   private int flushedSlices;
@@ -265,7 +266,7 @@ class FakeStore implements Store {
 
   @Override
   public boolean hasDays() {
-    return overduePairs > 0;
+    return undatedPairs != 0;
   }
 
   @Override
@@ -273,7 +274,7 @@ class FakeStore implements Store {
     if (!givesDigests.getAsBoolean()) {
       throw new Refusal(Reason.UNAVAILABLE, "it gives no digest");
     }
-    return new DayDigest(overduePairs, 0, 0, 0);
+    return new DayDigest(Map.of(), Map.of(), undatedPairs, undatedPairs);
   }
 
   @Override

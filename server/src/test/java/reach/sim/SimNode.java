@@ -47,7 +47,7 @@ final class SimNode {
   long householdsOnDisk;
 
   /// The pairs that the next store to be opened claims to have kept past their day.
-  long overduePairs;
+  long undatedPairs;
 
   /// How often its stores have offered their files for a copy.
   int offers;
@@ -147,8 +147,8 @@ final class SimNode {
                   store.loads = loads;
                   store.givesDigests = () -> givesDigests;
                   store.pinning = () -> offers++;
-                  store.overduePairs = overduePairs;
-                  overduePairs = 0;
+                  store.undatedPairs = undatedPairs;
+                  undatedPairs = 0;
                   store.householdsPerSlice = () -> householdsPerSnapshot;
                   store.applying =
                       bytes -> {

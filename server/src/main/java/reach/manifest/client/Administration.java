@@ -246,6 +246,12 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
     ClusterStatus status = status(deadline);
     // The catalog checks again, but cannot tell a node that is still draining from a drained one.
     ViewChanges.refuseOldNodes(status.oldNodes());
+    // From the new level on, `status` waits for no comparison of copies.
+    for (ClusterStatus.Node node : status.nodes()) {
+      if (node.converting() != null) {
+        throw new Refusal(Reason.UNAVAILABLE, node.name() + " is still " + node.converting());
+      }
+    }
     submitAndMark(new Command.RaiseLevel(status.newestLevel()), deadline);
     LOG.info("The cluster is at format level {}", status.newestLevel());
     return status.newestLevel();

@@ -12,6 +12,7 @@ public final class DayLookup {
   private int at;
   private int segment = -1;
   private int header;
+  private int own = UNCHANGED;
 
   public DayLookup(DayRecords records) {
     this.records = records;
@@ -30,7 +31,15 @@ public final class DayLookup {
       segment = Records.major(key);
       header = updateAt(DayRecords.header(segment));
     }
-    return DayRecords.then(header, updateAt(key));
+    own = updateAt(key);
+    return DayRecords.then(header, own);
+  }
+
+  /// Of the pair that was looked up last, a day that was raised over none, and otherwise
+  /// [Days#NONE]. A revert of release 0.7.0 left days so, until its merges and a sweep dropped them.
+  public int exposedDay() {
+    boolean exposed = !DayRecords.sets(own) && DayRecords.dayOf(header) == Days.NONE;
+    return exposed ? DayRecords.dayOf(own) : Days.NONE;
   }
 
   private int updateAt(long key) {

@@ -4,4 +4,9 @@ package reach.store.days;
 @FunctionalInterface
 public interface DaySink {
   void accept(int segment, int household, int day);
+
+  /// @param exposedDay as in [DayLookup#exposedDay]
+  default void accept(int segment, int household, int day, int exposedDay) {
+    accept(segment, household, day);
+  }
 }

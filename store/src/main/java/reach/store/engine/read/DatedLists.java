@@ -46,8 +46,8 @@ public final class DatedLists {
         pairs -> {
           for (int i = 0; i < pairs.size; i++) {
             long pair = pairs.values[i];
-            sink.accept(
-                Records.major(pair), Records.minor(pair), days.dayOf(DayRecords.keyOf(pair)));
+            int day = days.dayOf(DayRecords.keyOf(pair));
+            sink.accept(Records.major(pair), Records.minor(pair), day, days.exposedDay());
           }
         });
   }
