@@ -1,5 +1,6 @@
 package reach.shard;
 
+import reach.sketch.Households;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -91,6 +92,17 @@ public final class DiskStores implements StoreOpener {
   @Override
   public boolean knows(Path folder, Household household) throws IOException {
     return Mender.knows(folder, household);
+  }
+
+  @Override
+  public Households households(Path folder, String identity, Donors.Buckets wanted)
+      throws IOException {
+    return Mender.households(folder, identity, wanted);
+  }
+
+  @Override
+  public Optional<Donors.Staged> staged(Path folder, String identity, Donors.WantedLoad lost) {
+    return Mender.staged(folder, identity, lost);
   }
 
   @Override

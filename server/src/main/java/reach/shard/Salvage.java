@@ -1,5 +1,9 @@
 package reach.shard;
 
+import reach.sketch.Households;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,6 +46,9 @@ final class Salvage {
   private static final String PAIRS = "shard.pairs";
   private static final String DETAILS = "shard.details";
   private static final String KNOWS = "shard.knows";
+  private static final String HOUSEHOLDS = "shard.households";
+  private static final String STAGED = "shard.staged";
+  private static final String HAS_FOLDER = "shard.has-folder";
 
   /// For a call that may read a copy's tables, or all the parts of a snapshot.
   private static final Duration READING_TIMEOUT = Duration.ofMinutes(2);
@@ -54,6 +61,11 @@ final class Salvage {
 
   /// A try reads the whole replica, and is seldom worth repeating with the same peers.
   private static final Duration REST = Duration.ofMinutes(10);
+
+  /// A search for folders calls every shard node.
+  private static final Duration SEARCH_PERIOD = Duration.ofSeconds(20);
+
+  private record Search(List<Member> found, Deadline stale) {}
 
   record Lacks(int group) {}
 
@@ -69,6 +81,10 @@ final class Salvage {
 
   record Knows(int group, long position, int placement) {}
 
+  record BorrowHouseholds(int group, Donors.Buckets wanted) {}
+
+  record BorrowLoad(int group, Donors.WantedLoad lost) {}
+
   record Details(int group, DetailMender.Wanted wanted) {}
 
   /// @param reopened whether it found the replica sound. Damage may follow, so one more try does
@@ -82,7 +98,13 @@ final class Salvage {
   /// By group, the last try if it mended nothing.
   private final Map<Integer, Try> failed = new HashMap<>();
 
-  Salvage(Host host, StoreOpener opener, ReplicaFolders folders) {
+  private final Map<Integer, Search> searches = new HashMap<>();
+  private final Supplier<List<Member>> shardNodes;
+
+  /// @param shardNodes with those that are drained
+  Salvage(
+      Host host, StoreOpener opener, ReplicaFolders folders, Supplier<List<Member>> shardNodes) {
+    this.shardNodes = shardNodes;
     this.host = host;
     this.opener = opener;
     this.folders = folders;
@@ -104,6 +126,13 @@ final class Salvage {
     serve(OUTLINE, Outline.class, this::give, worker);
     serve(PAIRS, Borrow.class, this::give, worker);
     serve(KNOWS, Knows.class, this::give, worker);
+    serve(HOUSEHOLDS, BorrowHouseholds.class, this::give, worker);
+    serve(STAGED, BorrowLoad.class, this::give, worker);
+    serve(
+        HAS_FOLDER,
+        Lacks.class,
+        request -> Versioned.write(folders.current().containsKey(request.group)),
+        worker);
     serve(DETAILS, Details.class, this::give, worker);
   }
 
@@ -152,6 +181,20 @@ final class Salvage {
     return Optional.ofNullable(folders.current().get(request.group))
         .flatMap(folder -> opener.pairs(folder, identity(request.group), request.lost))
         .map(Donors.Pairs::toBytes)
+        .orElse(new byte[0]);
+  }
+
+  private byte[] give(BorrowHouseholds request) throws IOException {
+    Path folder = folders.current().get(request.group);
+    return folder == null
+        ? new byte[0]
+        : Versioned.write(opener.households(folder, identity(request.group), request.wanted));
+  }
+
+  private byte[] give(BorrowLoad request) throws IOException {
+    return Optional.ofNullable(folders.current().get(request.group))
+        .flatMap(folder -> opener.staged(folder, identity(request.group), request.lost))
+        .map(Versioned::write)
         .orElse(new byte[0]);
   }
 
@@ -211,13 +254,20 @@ final class Salvage {
         // It may never return, so mending goes on without it.
       }
     }
+    boolean allAnswered = lacking.size() == peers.size();
+    Search search = searches.get(group);
+    if (search == null || search.stale.passed()) {
+      search = new Search(leftBehind(group, peers), host.scheduler().after(SEARCH_PERIOD));
+      searches.put(group, search);
+    }
+    search.found.stream().filter(node -> !peers.contains(node)).forEach(lacking::add);
     Optional<Try> recent =
         Optional.ofNullable(failed.get(group))
             .filter(last -> last.peers.containsAll(lacking) && !last.restsUntil.passed());
     if (recent.isPresent() && !recent.get().reopened) {
       return false;
     }
-    var donors = new Peers(group, List.copyOf(lacking), lacking.size() == peers.size());
+    var donors = new Peers(group, List.copyOf(lacking), allAnswered);
     String shards = host.config().sharding().describe(group);
     boolean sound = false;
     try {
@@ -238,6 +288,30 @@ final class Salvage {
     Deadline restsUntil = recent.map(Try::restsUntil).orElse(host.scheduler().after(REST));
     failed.put(group, new Try(donors.answering, restsUntil, sound));
     return sound;
+  }
+
+  /// The nodes that have a folder of the group and are no holders, as after a move.
+  private List<Member> leftBehind(int group, List<Member> holders) {
+    Deadline deadline = host.scheduler().after(Timing.BRIEF_TIMEOUT);
+    byte[] request = Versioned.write(new Lacks(group));
+    Map<Member, CompletableFuture<byte[]>> replies = new LinkedHashMap<>();
+    for (Member node : shardNodes.get()) {
+      if (!holders.contains(node) && !node.name().equals(host.name())) {
+        replies.put(node, host.transport().call(node.rpc(), HAS_FOLDER, request, deadline));
+      }
+    }
+    List<Member> found = new ArrayList<>();
+    replies.forEach(
+        (node, reply) -> {
+          try {
+            if (Versioned.read(host.scheduler().get(reply, deadline, node.name()), Boolean.class)) {
+              found.add(node);
+            }
+          } catch (Refusal _) {
+            // It is asked again at the next search.
+          }
+        });
+    return found;
   }
 
   private byte[] ask(Member peer, String method, Object request, Duration timeout) {
@@ -319,6 +393,20 @@ final class Salvage {
     @Override
     public List<byte[]> details(DetailMender.Wanted wanted) {
       return replies(DETAILS, new Details(group, wanted));
+    }
+
+    @Override
+    public List<Staged> staged(WantedLoad lost) {
+      return replies(STAGED, new BorrowLoad(group, lost)).stream()
+          .map(reply -> Versioned.read(reply, Staged.class))
+          .toList();
+    }
+
+    @Override
+    public List<Households> households(Buckets wanted) {
+      return replies(HOUSEHOLDS, new BorrowHouseholds(group, wanted)).stream()
+          .map(reply -> Versioned.read(reply, Households.class))
+          .toList();
     }
 
     @Override

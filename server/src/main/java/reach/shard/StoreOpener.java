@@ -1,5 +1,6 @@
 package reach.shard;
 
+import reach.sketch.Households;
 import static reach.base.Checks.invariant;
 
 import java.io.IOException;
@@ -80,6 +81,17 @@ public interface StoreOpener {
   /// The same for [Donors#know].
   default boolean knows(Path folder, Household household) throws IOException {
     return false;
+  }
+
+  /// The same for [Donors#households].
+  default Households households(Path folder, String identity, Donors.Buckets wanted)
+      throws IOException {
+    return Households.NONE;
+  }
+
+  /// The same for [Donors#staged].
+  default Optional<Donors.Staged> staged(Path folder, String identity, Donors.WantedLoad lost) {
+    return Optional.empty();
   }
 
   /// The same for [Donors#days].

@@ -36,6 +36,9 @@ class SalvageTest {
   private final LocalNetwork network = new LocalNetwork();
   private final DiskStores stores = new DiskStores();
 
+  /// The shard nodes that may have a folder, beside the holders.
+  private List<Member> others = List.of();
+
   @TempDir Path temp;
 
   @Test
@@ -58,12 +61,11 @@ class SalvageTest {
     }
   }
 
-  /// Only the holders are asked.
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aFolderThatAMoveLeftBehindHelpsToMend() throws IOException {
     ReplicaFolders own = replicaIn("own", 0);
     salvageOn(config.founders().getLast(), replicaIn("left", 0)).serve(_ -> true);
+    others = config.founders();
     Path folder = own.current().get(0);
     flipInLog(folder, 30);
 
@@ -161,7 +163,7 @@ class SalvageTest {
             return true;
           }
         };
-    Salvage salvage = new Salvage(hostOn(config.self()), asking, own);
+    Salvage salvage = new Salvage(hostOn(config.self()), asking, own, List::of);
     assertThat(salvage.mend(0, own.current().get(0), List.of(peer))).isTrue();
   }
 
@@ -179,7 +181,7 @@ class SalvageTest {
   }
 
   private Salvage salvageOn(Member member, ReplicaFolders folders) {
-    return new Salvage(hostOn(member), stores, folders);
+    return new Salvage(hostOn(member), stores, folders, () -> others);
   }
 
   private Host hostOn(Member member) {

@@ -91,6 +91,24 @@ public interface Donors {
     public static final int UNKNOWN = -1;
   }
 
+  /// The households of the buckets in `[first, end)` that had come by a snapshot.
+  record Buckets(int first, int end, long through) {
+    public boolean has(int bucket) {
+      return bucket >= first && bucket < end;
+    }
+  }
+
+  /// What an open load has for a day, at the snapshot `atLeast` or a later one.
+  ///
+  /// @param from the lowest record of a segment and bucket
+  record WantedLoad(long era, long atLeast, long load, int day, long from, int mostPairs) {}
+
+  /// All that a copy has staged from there on, and below the record `until`.
+  ///
+  /// @param declared the segments that the load replaces even if it gives them no pair
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  record Staged(long until, int[] declared, Pairs pairs) {}
+
   /// The content of a sound frame that [is the one][Wanted#isMetBy].
   Optional<byte[]> find(Wanted wanted);
 
@@ -119,6 +137,12 @@ public interface Donors {
 
   /// What each copy [lends][DetailMender#lend], of those that have flushed these snapshots.
   List<byte[]> details(DetailMender.Wanted wanted);
+
+  /// From each copy of that era in which the load is open.
+  List<Staged> staged(WantedLoad lost);
+
+  /// For each copy, those that it can still read, in the order of their numbers. Some may be wrong.
+  List<Households> households(Buckets wanted);
 
   /// Whether any copy's tables or change logs list a household.
   boolean know(Household household);

@@ -24,6 +24,7 @@ public final class FramePatcher implements AutoCloseable {
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   private static final int HEAD_BYTES = 16;
+  private static final int MOST_HEADLESS_BYTES = 4 << 20;
 
   private final StoreFile file;
   private final Arena arena;
@@ -96,12 +97,16 @@ public final class FramePatcher implements AutoCloseable {
 
   /// A frame as it is, with the CRC32C that it gives for its content.
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  public record Found(long offset, byte[] content, int checksum) {}
+  public record Found(long offset, byte[] content, int checksum) {
+    public boolean isSound() {
+      return Checksum.of(content) == checksum;
+    }
+  }
 
-  /// Those whose headers are sound.
+  /// Those whose headers are sound, and the short stretches between them.
   public Stream<Found> all() {
     return LongStream.iterate(0, at -> at + Frames.OVERHEAD <= bytes.byteSize(), this::endOf)
-        .filter(this::startsFrame)
+        .filter(at -> startsFrame(at) || endOf(at) - at <= MOST_HEADLESS_BYTES)
         .mapToObj(at -> found(at, endOf(at)));
   }
 

@@ -114,6 +114,15 @@ public final class LogFormat {
 
   /// It decodes no record, so it can be tried on a damaged frame.
   public static Outline outlineOf(byte[] content) {
+    return split(content, /* changesToo= */ false);
+  }
+
+  /// The same, with its changes in their places among the entries.
+  public static Outline entriesOf(byte[] content) {
+    return split(content, /* changesToo= */ true);
+  }
+
+  private static Outline split(byte[] content, boolean changesToo) {
     var in = new WireReader(content);
     long _ = in.readVarint();
     Households numbered = Households.NONE;
@@ -142,11 +151,15 @@ public final class LogFormat {
         case ERASED -> in.readInts();
         default -> throw unknownEntry();
       }
-      if (kind > CHANGED) {
+      if (kind > CHANGED || (kind == CHANGED && changesToo)) {
         entries.add(Arrays.copyOfRange(content, start, in.position()));
       }
     }
     return new Outline(numbered, entries);
+  }
+
+  public static boolean isChanged(byte[] entry) {
+    return entry[0] == CHANGED;
   }
 
   static boolean isDated(byte[] entry) {

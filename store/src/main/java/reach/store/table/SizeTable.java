@@ -154,7 +154,7 @@ public final class SizeTable {
     touched += sum;
   }
 
-  void add(int segment, int change) {
+  public void add(int segment, int change) {
     char[] page = pageWith(segment);
     int cell = cellOf(page, segment);
     int held = page[cell];

@@ -1,5 +1,11 @@
 package reach.store.table;
 
+import reach.store.record.LittleEndian;
+import java.util.stream.IntStream;
+import java.util.function.IntUnaryOperator;
+import java.util.OptionalInt;
+import java.util.Optional;
+import java.util.Arrays;
 import static reach.store.HouseholdNumbers.bucketAt;
 
 import java.io.IOException;
@@ -34,6 +40,37 @@ public final class TablesFormat {
   private static final int FRAME_BYTES = 1 << 18;
   private static final int PAGE = 1 << SizeTable.PAGE_BITS;
 
+  /// What one part lists.
+  ///
+  /// @param households those of the ordinals that are not free, in order
+  public record Bucket(int number, BitSet free, Households households) {
+    public void write(IntUnaryOperator degreeOf, WireWriter out) {
+      int[] degrees = new int[households.size()];
+      for (int i = 0, ordinal = -1; i < degrees.length; i++) {
+        ordinal = free.nextClearBit(ordinal + 1);
+        degrees[i] = degreeOf.applyAsInt(HouseholdNumbers.of(number, ordinal));
+      }
+      if (free.isEmpty()) {
+        out.writeVarint(HOUSEHOLDS);
+      } else {
+        out.writeVarint(HOUSEHOLDS_WITH_GAPS);
+        out.writeVarint(number);
+        out.writeLongs(free.toLongArray());
+      }
+      households.write(out);
+      out.writePacked(degrees, degrees.length);
+    }
+  }
+
+  /// The households of one frame, and where the next goes on.
+  public record Listing(Households households, int nextBucket, int nextPage) {}
+
+  /// A bucket as a damaged frame has it.
+  ///
+  /// @param countsAgree whether it gives the number of its households alike all three times
+  /// @param degreesAt where its households end
+  public record Glimpse(Bucket bucket, boolean countsAgree, int degreesAt) {}
+
   private final StoreFile file;
   private final Disk.Output output;
   private final int[] gaps = new int[PAGE];
@@ -66,7 +103,8 @@ public final class TablesFormat {
       SizeTable sizes = tables.sizes();
       for (int page = sizes.nextUsedPage(0); page >= 0; page = sizes.nextUsedPage(page + 1)) {
         tables.sizesIn(page, update, format.sizes);
-        format.writeSizes(page);
+        writeSizes(page, format.sizes, format.gaps, format.out);
+        format.endFrameOver(FRAME_BYTES);
       }
       format.out.writeVarint(ERASED);
       format.out.writeInts(tables.households().firstErased(erased));
@@ -83,25 +121,19 @@ public final class TablesFormat {
       return;
     }
     HouseholdTable.Ordinals ordinals = table.copyOf(bucket, count);
-    int[] degrees = new int[ordinals.households().size()];
-    for (int i = 0, ordinal = -1; i < degrees.length; i++) {
-      ordinal = ordinals.free().nextClearBit(ordinal + 1);
-      degrees[i] = reader.degree(HouseholdNumbers.of(bucket, ordinal));
-    }
-    if (ordinals.free().isEmpty()) {
-      out.writeVarint(HOUSEHOLDS);
-    } else {
-      out.writeVarint(HOUSEHOLDS_WITH_GAPS);
-      out.writeVarint(bucket);
-      out.writeLongs(ordinals.free().toLongArray());
-    }
-    ordinals.households().write(out);
-    out.writePacked(degrees, degrees.length);
+    new Bucket(bucket, ordinals.free(), ordinals.households()).write(reader::degree, out);
     endFrameOver(FRAME_BYTES);
   }
 
+  /// The part for one page.
+  public static void writeSizes(int page, SizeTable table, WireWriter out) {
+    int[] sizes = new int[PAGE];
+    table.copyPage(page, sizes);
+    writeSizes(page, sizes, new int[PAGE], out);
+  }
+
   /// Leaves out the empty segments, without a branch since they lie at random.
-  private void writeSizes(int page) throws IOException {
+  private static void writeSizes(int page, int[] sizes, int[] gaps, WireWriter out) {
     int count = 0;
     for (int i = 0; i < PAGE; i++) {
       int size = sizes[i];
@@ -116,7 +148,6 @@ public final class TablesFormat {
     out.writeVarint(page);
     out.writePacked(gaps, count);
     out.writePacked(sizes, count);
-    endFrameOver(FRAME_BYTES);
   }
 
   private void endFrameOver(int bytes) throws IOException {
@@ -148,22 +179,25 @@ public final class TablesFormat {
     }
   }
 
-  /// The households that one frame lists. It may be tried on a damaged one.
-  public static Households householdsIn(byte[] frame) {
+  /// It may be tried on a damaged frame.
+  public static Listing listingOf(byte[] frame) {
+    int bucket = -1;
+    int page = -1;
     List<Households> buckets = new ArrayList<>();
     for (var in = new WireReader(frame); in.hasMore(); ) {
       int kind = (int) in.readVarint();
       if (kind == HOUSEHOLDS_WITH_GAPS) {
-        long _ = in.readVarint();
+        bucket = (int) in.readVarint();
         long[] _ = in.readLongs();
       }
       switch (kind) {
         case HOUSEHOLDS, HOUSEHOLDS_WITH_GAPS -> {
           buckets.add(Households.read(in));
+          bucket = kind == HOUSEHOLDS ? bucketAt(buckets.getLast().positions()[0]) : bucket;
           int[] _ = in.readPacked();
         }
         case SIZES -> {
-          long _ = in.readVarint();
+          page = (int) in.readVarint();
           int[] _ = in.readPacked();
           int[] _ = in.readPacked();
         }
@@ -171,7 +205,48 @@ public final class TablesFormat {
         default -> throw new Refusal(Reason.DAMAGED, "the tables have a part of an unknown kind");
       }
     }
-    return Households.concatenate(buckets);
+    return new Listing(Households.concatenate(buckets), bucket + 1, page + 1);
+  }
+
+  /// The bucket that seems to begin at an offset of a damaged frame.
+  public static Optional<Glimpse> glimpse(byte[] frame, int at) {
+    if (frame[at] != HOUSEHOLDS && frame[at] != HOUSEHOLDS_WITH_GAPS) {
+      return Optional.empty();
+    }
+    try {
+      var in = new WireReader(Arrays.copyOfRange(frame, at, frame.length));
+      boolean gaps = in.readVarint() == HOUSEHOLDS_WITH_GAPS;
+      long named = gaps ? in.readVarint() : 0;
+      BitSet free = gaps ? BitSet.valueOf(in.readLongs()) : new BitSet();
+      int countAt = at + in.position();
+      int count = in.readCount(Long.BYTES + Integer.BYTES);
+      int positionsAt = at + in.position();
+      int width = positionsAt - countAt;
+      int placementsAt = positionsAt + Long.BYTES * count + width;
+      int degreesAt = placementsAt + Integer.BYTES * count;
+      var listed = new Households(new long[count], new int[count]);
+      for (int i = 0; i < count; i++) {
+        listed.positions()[i] = LittleEndian.longAt(frame, positionsAt + Long.BYTES * i);
+        listed.placements()[i] = LittleEndian.intAt(frame, placementsAt + Integer.BYTES * i);
+      }
+      boolean agree =
+          IntStream.of(placementsAt - width, degreesAt)
+              .allMatch(
+                  again -> Arrays.equals(frame, countAt, positionsAt, frame, again, again + width));
+      long bucket = gaps ? named : bucketAt(listed.positions()[0]);
+      return Optional.of(new Glimpse(new Bucket((int) bucket, free, listed), agree, degreesAt))
+          .filter(_ -> bucket >= 0 && bucket < HouseholdNumbers.BUCKETS);
+    } catch (Refusal | IndexOutOfBoundsException _) {
+      return Optional.empty();
+    }
+  }
+
+  /// The page of sizes that seems to begin there.
+  public static OptionalInt pageAt(byte[] frame, int at) {
+    long page = new WireReader(Arrays.copyOf(Arrays.copyOfRange(frame, at + 1, at + 4), 4)).readVarint();
+    return frame[at] == SIZES && page <= Integer.MAX_VALUE / PAGE
+        ? OptionalInt.of((int) page)
+        : OptionalInt.empty();
   }
 
   /// @param bucket matters only if some ordinals are free

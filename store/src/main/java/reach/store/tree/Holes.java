@@ -1,5 +1,6 @@
 package reach.store.tree;
 
+import java.util.Objects;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -39,6 +40,11 @@ public final class Holes implements DamagedScan.Losses {
 
   public boolean covers(long record) {
     return covers(record, record);
+  }
+
+  /// The first pair from one on that is lost, or else [Records#END].
+  public long firstFrom(long pair) {
+    return covers(pair) ? pair : Objects.requireNonNullElse(ranges.ceilingKey(pair), Records.END);
   }
 
   /// From the first to the last of some pairs that are lost.

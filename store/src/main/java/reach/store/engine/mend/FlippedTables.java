@@ -19,8 +19,8 @@ import reach.store.file.StoreFile;
 import reach.store.log.LogFormat;
 import reach.store.table.TablesFormat;
 
-/// Undoes a flipped bit in each damaged frame of the saved tables. Copies save theirs at different
-/// times, so no other need have such a frame.
+/// [Drafts][TablesDraft] each damaged frame of the saved tables again, or else undoes a flipped bit
+/// in it. Copies save theirs at different times, so no other need have such a frame.
 ///
 /// A household that the guess changes must be known to another copy. The caller must check the
 /// counts against the runs.
@@ -28,27 +28,35 @@ final class FlippedTables {
   private FlippedTables() {}
 
   /// Writes them to a new file, and says whether it could.
-  static boolean rewrite(Index.SavedTables saved, StoreFile file, Folder folder, Donors donors)
+  static boolean rewrite(Index.SavedTables saved, StoreFile file, Folder folder, Donors donors, TablesDraft drafts)
       throws IOException {
     if (saved.file().path().toFile().length() != saved.bytes()) {
       return false;
     }
     try (var frames = FramePatcher.open(saved.file(), saved.bytes());
         Disk.Output out = folder.disk().open(file.path(), 0)) {
+      byte[] before = {};
       for (var each = frames.all().iterator(); each.hasNext(); ) {
         FramePatcher.Found found = each.next();
         Optional<byte[]> content =
-            BitFlips.undo(found.content(), found.checksum())
-                .filter(guess -> isConfirmed(guess, found.content(), donors));
+            found.isSound()
+                ? Optional.of(found.content())
+                : drafts.of(found, before).or(() -> unflipped(found, donors));
         if (content.isEmpty()) {
           return false;
         }
+        before = content.get();
         byte[] frame = Frames.frame(file, found.offset(), content.get());
         out.write(frame, frame.length);
       }
       out.sync();
     }
     return true;
+  }
+
+  private static Optional<byte[]> unflipped(FramePatcher.Found frame, Donors donors) {
+    return BitFlips.undo(frame.content(), frame.checksum())
+        .filter(guess -> isConfirmed(guess, frame.content(), donors));
   }
 
   private static boolean isConfirmed(byte[] guess, byte[] damaged, Donors donors) {
@@ -77,7 +85,7 @@ final class FlippedTables {
       Households listed =
           kind == StoreFile.Kind.LOG
               ? LogFormat.outlineOf(frame).numbered()
-              : TablesFormat.householdsIn(frame);
+              : TablesFormat.listingOf(frame).households();
       return Optional.of(listed.stream().collect(Collectors.toSet()));
     } catch (RuntimeException _) {
       return Optional.empty();

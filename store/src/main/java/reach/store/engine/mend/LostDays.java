@@ -113,7 +113,7 @@ final class LostDays {
   }
 
   /// Maps a tree's runs. It leaves out those that could not be opened, and notes them as lost.
-  private static Tree mapped(Tree tree, Holes lost) throws IOException {
+  static Tree mapped(Tree tree, Holes lost) throws IOException {
     List<Partition> partitions = new ArrayList<>();
     for (Partition partition : tree.partitions()) {
       for (Run run : partition.runs()) {

@@ -1,5 +1,8 @@
 package reach.store.engine.mend;
 
+import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import reach.store.engine.state.Generation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,9 +30,17 @@ final class LostLoads {
 
   /// Gives the old tree if the logs turn out to have less than that had.
   static Tree fromLogs(TreeName name, Index index, NewFiles created) throws IOException {
+    List<Run> runs = loggedRuns(name, index, created);
+    Tree old = index.tree(name);
+    long logged = runs.stream().mapToLong(Run::records).sum();
+    return logged < old.runs().mapToLong(Run::records).sum() ? old : Tree.EMPTY.with(runs);
+  }
+
+  /// A run for each flushed generation that has some of the load.
+  static List<Run> loggedRuns(TreeName name, Index index, NewFiles created) throws IOException {
     List<Run> runs = new ArrayList<>();
     for (Flushed flushed : index.history()) {
-      long[] records = stagedIn(flushed, name);
+      long[] records = stagedIn(flushed.generation(), name);
       var content =
           new NewFiles.Content(
               name,
@@ -39,29 +50,52 @@ final class LostLoads {
               flushed.first() - 1);
       runs.addAll(created.write(content, new long[0], _ -> null));
     }
-    Tree old = index.tree(name);
-    long logged = runs.stream().mapToLong(Run::records).sum();
-    return logged < old.runs().mapToLong(Run::records).sum() ? old : Tree.EMPTY.with(runs);
+    return runs;
   }
 
-  private static long[] stagedIn(Flushed flushed, TreeName name) throws IOException {
-    var format = new LogFormat();
+  /// Whether a store has all that it was given of a load. A flush drops the runs of a closed one.
+  static boolean isOpen(long load, Index index) throws IOException {
+    Generation active = index.active();
+    if (index.loads().contains(load) || active == null) {
+      return index.loads().contains(load);
+    }
+    var open = new AtomicBoolean();
+    forEachIn(
+        active,
+        entry -> {
+          if (entry instanceof LogEntry.Staged staged && staged.load() == load) {
+            open.set(true);
+          } else if (entry.equals(new LogEntry.Closed(load))) {
+            open.set(false);
+          }
+        });
+    return open.get();
+  }
+
+  static long[] stagedIn(Generation generation, TreeName name) throws IOException {
     var all = new Longs();
-    flushed
-        .generation()
+    forEachIn(
+        generation,
+        entry -> {
+          if (entry instanceof LogEntry.Staged(long load, int day, long[] records)
+              && TreeName.staged(load, day).equals(name)) {
+            all.addAll(records, 0, records.length);
+          }
+        });
+    new RadixSort().sortDistinct(all);
+    return all.toArray();
+  }
+
+  private static void forEachIn(Generation generation, Consumer<LogEntry> action)
+      throws IOException {
+    var format = new LogFormat();
+    generation
         .log()
         .read(
             0,
             (_, content) -> {
-              for (LogEntry entry : format.read(content)) {
-                if (entry instanceof LogEntry.Staged(long load, int day, long[] records)
-                    && TreeName.staged(load, day).equals(name)) {
-                  all.addAll(records, 0, records.length);
-                }
-              }
+              format.read(content).forEach(action);
               return true;
             });
-    new RadixSort().sortDistinct(all);
-    return all.toArray();
   }
 }

@@ -147,13 +147,16 @@ final class LostPairs {
       return Optional.of(tooMany);
     }
     HouseholdTable table = Recovery.numbersIn(index, region.firstBucket(), region.lastBucket() + 1);
-    long[] all = pairs.toArray();
+    return Optional.of(byFingerprint(snapshot, pairs.toArray(), table));
+  }
+
+  static Donors.Pairs byFingerprint(long snapshot, long[] all, HouseholdTable table) {
     var fingerprints =
         new Households(
             Arrays.stream(all).map(pair -> table.position(Records.minor(pair))).toArray(),
             Arrays.stream(all).mapToInt(pair -> table.placement(Records.minor(pair))).toArray());
     int[] segments = Arrays.stream(all).mapToInt(Records::major).toArray();
-    return Optional.of(new Donors.Pairs(snapshot, false, fingerprints, segments));
+    return new Donors.Pairs(snapshot, false, fingerprints, segments);
   }
 
   /// Stops once there are more than `most`.

@@ -1,5 +1,6 @@
 package reach.store.engine.mend;
 
+import reach.sketch.Households;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,7 +66,8 @@ import reach.store.tree.TreeName;
 /// | a frame of a log or of the tables | another copy's frame with the same checksum, or a splice |
 /// | a stretch of a log | other copies' frames or joined parts, if they give the log its digest |
 /// | the log of a part of a snapshot | [its runs, and outlines][PartLogs], if they give its digest |
-/// | a run of an open load | [the logs][LostLoads], if they reach back to its opening |
+/// | a run of an open load | [the logs][LostLoads], if they reach back to its opening, or else [other copies][OldLoads] |
+/// | a frame of the tables that no other copy has | [a draft][TablesDraft] with its checksum |
 /// | one bit of the [index][FlippedIndex] or of a [frame of the tables][FlippedTables] | its checksum |
 /// | one bit of a page of an older load | its checksum |
 /// | a file of details | its sound pages, and [other copies' versions][DetailMender] |
@@ -184,6 +186,25 @@ public final class Mender {
     return false;
   }
 
+  /// One copy's part of [Donors#households]. It needs no index.
+  public static Households households(Path dir, String identity, Donors.Buckets wanted)
+      throws IOException {
+    List<StoreFile> files = new ArrayList<>(filesIn(dir));
+    files.removeIf(file -> file.kind() != StoreFile.Kind.TABLES);
+    files.addAll(logsOf(dir, identity, new Donors.Stretch(0, wanted.through() + 1, Long.MAX_VALUE)));
+    return TablesDraft.lend(files, wanted);
+  }
+
+  /// One copy's part of [Donors#staged]. It needs a sound index and sound tables.
+  public static Optional<Donors.Staged> staged(Path dir, String identity, Donors.WantedLoad lost) {
+    try {
+      var folder = new Folder(dir, identity, Environment.ofNode());
+      return withIndex(folder, index -> OldLoads.lend(index, lost));
+    } catch (IOException | Refusal _) {
+      return Optional.empty();
+    }
+  }
+
   /// One copy's part of [Donors#parts].
   public static List<byte[]> parts(Path dir, String identity, Donors.Stretch stretch)
       throws IOException {
@@ -263,7 +284,8 @@ public final class Mender {
         if (generation.log().file().equals(check.file()) && fails(check)) {
           LogGaps.fill(generation, folder, donors::logged);
           if (!isPart(generation, index) && fails(check)) {
-            LogGaps.fill(generation, folder, stretch -> WholeFrames.offers(stretch, donors));
+            var left = WholeFrames.damagedIn(generation);
+            LogGaps.fill(generation, folder, stretch -> WholeFrames.offers(stretch, donors, left));
           }
         }
       }
@@ -334,8 +356,9 @@ public final class Mender {
     if (saved == null || !damaged.contains(saved.file())) {
       return index;
     }
+    var drafts = new TablesDraft(index, new SavedCounts(index, this::isDamaged), donors);
     StoreFile file = created.create(StoreFile.Kind.TABLES);
-    return FlippedTables.rewrite(saved, file, folder, donors)
+    return FlippedTables.rewrite(saved, file, folder, donors, drafts)
         ? index.with(new Index.SavedTables(file, saved.bytes(), saved.generation()))
         : index;
   }
@@ -381,11 +404,13 @@ public final class Mender {
       }
     }
     for (TreeName name : index.trees().keySet()) {
-      if (name.isStaged()
-          && anyDamaged(index.tree(name).runs().toList())
-          && LostLoads.isLogged(name, index)) {
+      if (name.isStaged() && anyDamaged(index.tree(name).runs().toList())) {
         requireRoom(index.tree(name).runs().toList());
-        next = next.with(name, LostLoads.fromLogs(name, index, created));
+        Tree whole =
+            LostLoads.isLogged(name, index)
+                ? LostLoads.fromLogs(name, index, created)
+                : new OldLoads(name, index, donors, created).mended(this::isDamaged);
+        next = next.with(name, whole);
       }
     }
     return new LostDays(folder, donors, created, this::isDamaged).mended(next);

@@ -1,5 +1,6 @@
 package reach.store.engine.mend;
 
+import reach.store.engine.state.Generation;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
@@ -49,14 +50,29 @@ final class WholeFrames {
     return parts;
   }
 
+  /// A log's damaged frames, as far as they can be read.
+  static List<FramePatcher.Found> damagedIn(Generation generation) {
+    try (var frames = FramePatcher.open(generation.log().file(), generation.logBytes())) {
+      return frames.all().filter(frame -> !frame.isSound()).toList();
+    } catch (IOException | InternalError _) {
+      return List.of();
+    }
+  }
+
   /// As [Donors#logged], once with each copy's parts joined.
-  static List<NavigableMap<Long, byte[]>> offers(Donors.Stretch stretch, Donors donors) {
+  static List<NavigableMap<Long, byte[]>> offers(Donors.Stretch stretch, Donors donors, List<FramePatcher.Found> damaged) {
     var wider =
         new Donors.Stretch(stretch.after(), stretch.before(), PARTS_TO_WHOLE * stretch.bytes());
     List<NavigableMap<Long, byte[]>> logged = donors.logged(stretch);
     List<NavigableMap<Long, byte[]>> offers = new ArrayList<>();
     for (List<byte[]> parts : donors.parts(wider)) {
       Map<Long, byte[]> whole = joined(parts);
+      whole.replaceAll(
+          (_, sum) ->
+              damaged.stream()
+                  .flatMap(frame -> SplitChanges.mend(frame, sum).stream())
+                  .findFirst()
+                  .orElse(sum));
       for (NavigableMap<Long, byte[]> frames : logged) {
         offers.add(new TreeMap<>(frames));
         offers.getLast().putAll(whole);

@@ -1,5 +1,6 @@
 package reach.store.engine.mend;
 
+import reach.sketch.Households;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
@@ -43,6 +44,20 @@ public record DonorFolders(List<Path> folders, boolean allAreLost) implements Do
     return folders.stream()
         .map(at -> Uncheck.get(() -> Mender.outline(at, Stores.IDENTITY, snapshot, damagedToo)))
         .toList();
+  }
+
+  @Override
+  public List<Households> households(Buckets wanted) {
+    return folders.stream()
+        .map(at -> Uncheck.get(() -> Mender.households(at, Stores.IDENTITY, wanted)))
+        .toList();
+  }
+
+  /// It asks for few at a time, so that small loads take several replies too.
+  @Override
+  public List<Staged> staged(WantedLoad lost) {
+    var few = new WantedLoad(lost.era(), lost.atLeast(), lost.load(), lost.day(), lost.from(), 100);
+    return folders.stream().flatMap(at -> Mender.staged(at, Stores.IDENTITY, few).stream()).toList();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package reach.store.engine.mend;
 
+import reach.store.log.LogFormat;
+import reach.store.file.Frames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -242,9 +244,6 @@ class PartLogsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a part has its changes first, so parts do not show the snapshot's order",
-      withExceptions = Refusal.class)
   void aWholeSnapshotThatStagesBetweenItsChangesComesFromParts() throws IOException {
     byte[] mixed =
         SliceFormat.join(
@@ -252,16 +251,18 @@ class PartLogsTest {
                 NEW_HOUSEHOLDS,
                 SliceFormat.write(new Change.Declare(1, new int[] {1})),
                 Stores.randomPairs(2, 50, 40, 25, false)));
-    ClosedCopy damaged = applied(2_000, mixed);
-    flip(damaged.logs().getFirst(), 30);
+    ClosedCopy sound = applied(2_000, mixed);
     ClosedCopy inParts = applied(100, mixed);
-    ClosedCopy whole = applied(2_000, mixed);
-    try {
+    byte[] content = Frames.contentOf(Files.readAllBytes(sound.logs().getFirst()));
+    List<byte[]> entries = LogFormat.entriesOf(content).entries();
+    assertThat(entries).map(LogFormat::isChanged).containsExactly(true, false, true);
+    int firstEnd = content.length - entries.get(2).length - entries.get(1).length;
+    // In its households, in its first changes, and in its last.
+    for (int at : new int[] {30, firstEnd - 10, content.length - 10}) {
+      ClosedCopy damaged = sound.twin();
+      flip(damaged.logs().getFirst(), at);
       assertThat(damaged.mend(inParts)).isTrue();
-    } catch (Refusal unable) {
-      damaged.assertIsRefusedAsDamaged();
-      assertThatNoException().isThrownBy(() -> assertThat(damaged.mend(whole)).isTrue());
-      throw unable;
+      assertSame(damaged, sound);
     }
   }
 

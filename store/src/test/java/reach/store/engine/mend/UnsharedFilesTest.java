@@ -1,5 +1,7 @@
 package reach.store.engine.mend;
 
+import reach.store.run.Run;
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,6 +36,7 @@ import reach.store.tree.TreeName;
 /// runs.
 class UnsharedFilesTest {
   private static final long LOAD = 6;
+  private static final int SECTOR = 512;
 
   @TempDir Path dir;
 
@@ -117,7 +120,6 @@ class UnsharedFilesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = Refusal.class)
   void aLoadThatIsOlderThanThePinsComesFromAnotherCopy() throws IOException {
     ClosedCopy damaged = copy(200, log.size());
     Files.delete(stagedRunOf(damaged));
@@ -125,13 +127,90 @@ class UnsharedFilesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = Refusal.class)
   void aZeroedSectorOfTheTablesComesFromAnotherCopy() throws IOException {
     ClosedCopy damaged = copy(200, 3);
     byte[] bytes = Files.readAllBytes(tablesOf(damaged));
     Arrays.fill(bytes, 512, 1024, (byte) 0);
     Files.write(tablesOf(damaged), bytes);
     assertIsMended(damaged);
+  }
+
+  /// The copies have saved their tables at different snapshots.
+  @Test
+  void tablesComeFromACopyWhoseOwnAreDamagedElsewhere() throws IOException {
+    ClosedCopy sound = copy(200, 3);
+    ClosedCopy other = copy(1_000, log.size());
+    int sectors = (int) Files.size(tablesOf(sound)) / SECTOR;
+    var random = new Random(1);
+    for (int sector = 0; sector < sectors; sector++) {
+      ClosedCopy damaged = sound.twin();
+      donor = other.twin();
+      byte[] noise = new byte[SECTOR];
+      if (sector % 2 == 1) {
+        random.nextBytes(noise);
+      }
+      overwrite(tablesOf(damaged), sector * SECTOR, noise);
+      overwrite(tablesOf(donor), SECTOR * (sector < sectors / 2 ? 13 : 2), noise);
+      assertIsMended(damaged);
+    }
+    assertThat(sectors).isGreaterThan(8);
+  }
+
+  @Test
+  void tablesAreRefusedIfTheirHouseholdsAreNowhere() throws IOException {
+    ClosedCopy damaged = copy(200, log.size());
+    overwrite(tablesOf(damaged), SECTOR, new byte[SECTOR]);
+    assertThatThrownBy(() -> damaged.mend(damaged.twin())).hasMessageContaining("nothing else has");
+  }
+
+  @Test
+  void anOldLoadIsJoinedFromCopiesThatLackDifferentPages() throws IOException {
+    var pairs = new PairBatch();
+    var random = new Random(1);
+    IntStream.range(0, 8_000)
+        .forEach(_ -> pairs.add(Household.of("h" + random.nextInt(900)), random.nextInt(40)));
+    log.add(SliceFormat.write(new Change.Declare(LOAD, IntStream.range(0, 40).toArray())));
+    log.add(pairs.slices(new Sharding(1, 1), LOAD)[0]);
+    ClosedCopy damaged = copy(200, log.size());
+    ClosedCopy first = damaged.twin();
+    ClosedCopy second = damaged.twin();
+    Path run =
+        damaged.index().tree(TreeName.staged(LOAD, 0)).runs()
+            .max(Comparator.comparingLong(Run::records))
+            .orElseThrow()
+            .file()
+            .path();
+    overwrite(first.dir().resolve(run.getFileName()), SECTOR, new byte[SECTOR]);
+    overwrite(second.dir().resolve(run.getFileName()), 9 * SECTOR, new byte[SECTOR]);
+    Files.delete(run);
+    assertThatThrownBy(() -> damaged.mend(first)).hasMessageContaining("nothing else has");
+    assertThatThrownBy(() -> damaged.mend(second)).hasMessageContaining("nothing else has");
+    assertThat(damaged.mend(first, second)).isTrue();
+    assertCommitsTheLoad(damaged);
+  }
+
+  @Test
+  void anOldLoadNeverComesFromACopyThatLacksABatchOrHasClosedIt() throws IOException {
+    ClosedCopy behind = donor;
+    log.add(SliceFormat.write(new Change.Declare(LOAD, new int[] {2})));
+    // So many that the logs are worth trimming.
+    log.add(Stores.randomPairs(9, 3_000, 3_000, 6, false));
+    ClosedCopy damaged = copy(200, log.size());
+    ClosedCopy closed = copy(1_000, 0);
+    try (LsmStore store = closed.open(2)) {
+      store.apply(List.of(SliceFormat.write(new Change.Commit(LOAD))));
+      store.flush();
+    }
+    donor = copy(1_000, 0);
+    Files.delete(stagedRunOf(damaged));
+    assertThatThrownBy(() -> damaged.mend(behind, closed)).hasMessageContaining("nothing else has");
+    assertIsMended(damaged);
+  }
+
+  private static void overwrite(Path file, int at, byte[] noise) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    System.arraycopy(noise, 0, bytes, at, noise.length);
+    Files.write(file, bytes);
   }
 
   private void assertIsMended(ClosedCopy damaged) throws IOException {

@@ -1,0 +1,82 @@
+package reach.store.engine.mend;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import reach.store.table.SizeTable;
+import reach.store.table.Tables;
+import reach.store.run.Run;
+import reach.store.engine.state.Index;
+import reach.store.engine.state.Delta;
+import reach.store.engine.state.Generation;
+import reach.store.HouseholdNumbers;
+import reach.store.tree.TreeName;
+import reach.store.record.RecordSource;
+import reach.store.tree.Remains;
+import reach.store.record.Records;
+import reach.store.log.LogFormat;
+import reach.sketch.Household;
+
+/// What a store's runs and logs tell of its saved tables. Damaged runs make it wrong.
+final class SavedCounts {
+  private final IntArrayList[] degrees = new IntArrayList[HouseholdNumbers.BUCKETS];
+  private final SizeTable sizes = new Tables(0, 0).sizes();
+  private final LongOpenHashSet numberedLater = new LongOpenHashSet();
+
+  SavedCounts(Index index, Predicate<Run> isDamaged) throws IOException {
+    Arrays.setAll(degrees, _ -> new IntArrayList());
+    boolean byList = index.tree(TreeName.LISTS).runs().noneMatch(isDamaged);
+    RecordSource pairs =
+        Remains.of(index.tree(byList ? TreeName.LISTS : TreeName.ROWS), isDamaged).pairs();
+    for (; pairs.has(1); pairs.at++) {
+      long pair = pairs.records[pairs.at];
+      count(byList ? pair : Records.swap(pair), 1);
+    }
+    var format = new LogFormat();
+    for (Generation later : index.afterTables()) {
+      later
+          .log()
+          .read(
+              0,
+              (snapshot, content) -> {
+                Arrays.stream(LogFormat.outlineOf(content).numbered().positions())
+                    .forEach(numberedLater::add);
+                if (later.number() <= index.flushedGeneration()) {
+                  Arrays.stream(Delta.of(snapshot, format.read(content)).lists())
+                      .forEach(change -> count(change, -Records.sign(change)));
+                }
+                return true;
+              });
+    }
+  }
+
+  private void count(long pair, int change) {
+    sizes.add(Records.major(pair), change);
+    IntArrayList bucket = degrees[HouseholdNumbers.bucket(Records.minor(pair))];
+    int ordinal = HouseholdNumbers.ordinal(Records.minor(pair));
+    while (bucket.size() <= ordinal) {
+      bucket.add(0);
+    }
+    bucket.elements()[ordinal] += change;
+  }
+
+  int degree(int number) {
+    IntArrayList bucket = degrees[HouseholdNumbers.bucket(number)];
+    int ordinal = HouseholdNumbers.ordinal(number);
+    return ordinal < bucket.size() ? bucket.getInt(ordinal) : 0;
+  }
+
+  boolean hasPairsIn(int bucket) {
+    return degrees[bucket].intStream().anyMatch(degree -> degree > 0);
+  }
+
+  SizeTable sizes() {
+    return sizes;
+  }
+
+  boolean isNumberedLater(Household household) {
+    return numberedLater.contains(household.position());
+  }
+}
