@@ -1,5 +1,8 @@
 package reach.shard;
 
+import java.util.function.Function;
+import java.util.OptionalInt;
+import java.util.Comparator;
 import reach.wire.FormatLevel;
 import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
@@ -20,7 +23,7 @@ import reach.runtime.Workers;
 import reach.store.DayDigest;
 
 /// Finds the replicas that release 0.7.0 left unlike their peers. Each that has days is compared
-/// with every other holder, once after it is opened, and is rebuilt if that one is the sounder.
+/// with the other holders, once after it is opened, and is rebuilt if one of those is sounder.
 ///
 /// Its files stay until the new copy is installed. So if the sounder one is lost meanwhile, this
 /// one is [opened again][Salvage].
@@ -36,7 +39,7 @@ final class CopyChecker {
   /// A peer that refuses so often is down or on 0.7.0, and `status` does not wait for it.
   private static final int MOST_REFUSALS = 3;
 
-  private record Pairing(Replica replica, Member peer) {}
+  private record Pairing(Replica replica, List<Member> peers) {}
 
   private final ShardContext node;
   private final Host host;
@@ -94,14 +97,16 @@ final class CopyChecker {
     } catch (Refusal refusal) {
       refused.merge(next, 1, Integer::sum);
       // It may be down or behind, or still run 0.7.0.
-      LOG.debug("No comparison with {} yet: {}", next.peer.name(), refusal.detail());
+      LOG.debug("No comparison yet: {}", refusal.detail());
       return Timing.CHECK_PERIOD.dividedBy(open.size());
     }
-    if (comparison.otherIsSounder()) {
-      replicas.sounderPeers().put(next.replica.claim().group(), next.peer);
+    OptionalInt sounder = comparison.sounder();
+    if (sounder.isPresent()) {
+      Member peer = next.peers.get(sounder.getAsInt());
+      replicas.sounderPeers().put(next.replica.claim().group(), peer);
       next.replica
           .store()
-          .markUnusable("its pairs or days differ from those on " + next.peer.name());
+          .markUnusable("its pairs or days differ from those on " + peer.name());
     } else if (comparison.isDone() && comparison.differs()) {
       // The peer may not know yet. So it is compared until it has been rebuilt.
       comparisons.remove(next);
@@ -112,21 +117,31 @@ final class CopyChecker {
   }
 
   private Stream<Pairing> pairings() {
-    return replicas.working().stream().filter(Replica::hadDays).flatMap(this::pairingsOf);
+    return replicas.working().stream().filter(Replica::hadDays).filter(this::isHolder).map(this::pairingOf);
   }
 
-  private Stream<Pairing> pairingsOf(Replica replica) {
-    return node.manifest().replicas(replica.claim().group()).stream()
-        .filter(peer -> !peer.name().equals(host.name()))
-        .map(peer -> new Pairing(replica, peer));
+  /// A copy that is incoming or spare has no vote.
+  private boolean isHolder(Replica replica) {
+    return node.manifest().layout().placement(replica.claim().group()).holders().contains(host.name());
+  }
+
+  private Pairing pairingOf(Replica replica) {
+    List<Member> holders = node.manifest().replicas(replica.claim().group());
+    return new Pairing(
+        replica,
+        holders.stream()
+            .filter(peer -> !peer.name().equals(host.name()))
+            .sorted(Comparator.comparing(Member::name))
+            .toList());
   }
 
   private Comparison comparisonOf(Pairing pairing) {
+    Function<Member, Function<Comparison.Range, DayDigest>> asking = peer -> range -> ask(peer, range);
     return comparisons.computeIfAbsent(
         pairing,
         _ ->
             new Comparison(
-                pairing.replica.claim().group(), STEP_PAIRS, range -> ask(pairing.peer, range)));
+                pairing.replica.claim().group(), STEP_PAIRS, pairing.peers.stream().map(asking).toList()));
   }
 
   private DayDigest ask(Member peer, Comparison.Range range) {

@@ -1,5 +1,8 @@
 package reach.shard;
 
+import reach.store.DayDigest;
+import java.util.stream.Stream;
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -44,8 +47,8 @@ class ComparisonTest {
       apply(harmed, new Change.Redate(Days.NONE, REVERTED));
       // Its pairs have no day, then a later one, and then half of them are overdue.
       for (int today : new int[] {DAY + 5, DAY + 30, DAY + 35}) {
-        assertThat(givesWay(harmed, sound)).isTrue();
-        assertThat(givesWay(sound, harmed)).isFalse();
+        assertThat(givesWay(harmed, harmed, sound)).isTrue();
+        assertThat(givesWay(sound, harmed, harmed)).isFalse();
         apply(sound, new Change.Expire(today, 30, REVERTED));
         apply(harmed, new Change.Expire(today, 30, REVERTED));
       }
@@ -54,10 +57,7 @@ class ComparisonTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the sound copy then looks like one whose pairs expired early",
-      withExceptions = AssertionFailedError.class)
-  void theCopyThatLostDaysGivesWayOnceTheOtherHasExpiredThemAll() throws IOException {
+  void twoSoundCopiesOutvoteOneWhosePairsAreOverdue() throws IOException {
     try (Store sound = reverted("sound");
         Store harmed = reverted("harmed")) {
       apply(sound);
@@ -66,8 +66,40 @@ class ComparisonTest {
         apply(sound, new Change.Expire(today, 30, REVERTED));
         apply(harmed, new Change.Expire(today, 30, REVERTED));
       }
-      assertThat(givesWay(harmed, sound)).isTrue();
+      assertThat(givesWay(harmed, sound, sound)).isTrue();
+      assertThat(givesWay(sound, harmed, sound)).isFalse();
     }
+  }
+
+  @Test
+  void twoCopiesThatLostTheRenewalsOfSeveralDaysDoNotOutvoteASoundOne() throws IOException {
+    assertRenewalsOutlastAMajority(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the sound copy looks just like one whose pairs a sweep has dated anew",
+      withExceptions = AssertionFailedError.class)
+  void twoCopiesThatLostTheRenewalsOfOneDayDoNotOutvoteASoundOne() throws IOException {
+    assertRenewalsOutlastAMajority(1);
+  }
+
+  private void assertRenewalsOutlastAMajority(int days) throws IOException {
+    try (Store sound = filled("sound");
+        Store harmed = filled("harmed")) {
+      for (int day = 0; day < days; day++) {
+        renew(sound, "h" + 4 * day, DAY + 20 + day);
+        apply(harmed);
+      }
+      assertThat(givesWay(sound, harmed, harmed)).isFalse();
+      assertThat(givesWay(harmed, harmed, sound)).isTrue();
+    }
+  }
+
+  private static void renew(Store store, String household, int day) {
+    var renewal = new PairBatch();
+    renewal.add(Household.of(household), SEGMENTS[0]);
+    store.apply(List.of(renewal.slices(new Sharding(1, 1), Change.Pairs.LIVE, day)[0]));
   }
 
   /// A revert that both copies still show is no evidence against either.
@@ -75,9 +107,7 @@ class ComparisonTest {
   void aSoundCopyDoesNotGiveWayToOneThatFellBackToOlderDays() throws IOException {
     try (Store sound = reverted("sound");
         Store harmed = reverted("harmed")) {
-      var renewal = new PairBatch();
-      renewal.add(Household.of("h0"), SEGMENTS[0]);
-      sound.apply(List.of(renewal.slices(new Sharding(1, 1), Change.Pairs.LIVE, DAY + 20)[0]));
+      renew(sound, "h0", DAY + 20);
       apply(harmed);
       // Its pair has the older day, and then it has expired.
       for (int today : new int[] {DAY + 29, DAY + 30}) {
@@ -85,6 +115,8 @@ class ComparisonTest {
         apply(harmed, new Change.Expire(today, 30, RoaringBitmap.bitmapOf(SEGMENTS)));
         assertThat(givesWay(sound, harmed)).isFalse();
         assertThat(givesWay(harmed, sound)).isTrue();
+        assertThat(givesWay(sound, sound, harmed)).isFalse();
+        assertThat(givesWay(harmed, sound, sound)).isTrue();
       }
     }
   }
@@ -100,14 +132,16 @@ class ComparisonTest {
     }
   }
 
-  private static boolean givesWay(Store own, Store other) throws IOException {
-    var comparison = new Comparison(0, 50_000, range -> Uncheck.get(() -> range.digestIn(other)));
+  private static boolean givesWay(Store own, Store... others) throws IOException {
+    Function<Store, Function<Comparison.Range, DayDigest>> asking =
+        other -> range -> Uncheck.get(() -> range.digestIn(other));
+    var comparison = new Comparison(0, 50_000, Stream.of(others).map(asking).toList());
     int steps = 0;
     for (; !comparison.isDone(); steps++) {
       comparison.step(own);
     }
     assertThat(steps).isGreaterThan(3);
-    return comparison.otherIsSounder();
+    return comparison.sounder().isPresent();
   }
 
   /// As a gateway of 0.7.0 reverted it. Half of the segment is a day younger.

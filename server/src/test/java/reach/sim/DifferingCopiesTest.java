@@ -15,10 +15,13 @@ class DifferingCopiesTest {
         new Shape(6, 3, 3, 3, 1, 1, 6),
         cluster -> {
           cluster.await("truncation", () -> !cluster.progress().logIsWhole());
-          SimNode sounder = cluster.holders(0).getFirst();
-          sounder.kill();
-          sounder.undatedPairs = -1;
-          sounder.start();
+          for (int place = 0; place < 3; place++) {
+            SimNode holder = cluster.holders(0).get(place);
+            holder.kill();
+            holder.undatedPairs = 1 + place;
+            holder.compares = place == 0;
+            holder.start();
+          }
           cluster.passSeconds(15);
           for (int second = 0; second < 5; second++) {
             cluster.passSeconds(1);
@@ -41,8 +44,11 @@ class DifferingCopiesTest {
           cluster.await("truncation", () -> !cluster.progress().logIsWhole());
           SimNode sound = cluster.holders(0).getFirst();
           SimNode harmed = cluster.holders(0).get(1);
-          SimNode notUpgraded = cluster.holders(0).getLast();
-          notUpgraded.givesDigests = false;
+          SimNode stillHarmed = cluster.holders(0).getLast();
+          stillHarmed.kill();
+          stillHarmed.undatedPairs = 2;
+          stillHarmed.compares = false;
+          stillHarmed.start();
           for (int round = 1; round <= 6; round++) {
             harmed.kill();
             harmed.undatedPairs = 1;
@@ -50,7 +56,7 @@ class DifferingCopiesTest {
 
             cluster.passSeconds(10);
 
-            assertThat(notUpgraded.offers).isZero();
+            assertThat(stillHarmed.offers).isZero();
             assertThat(sound.offers).isEqualTo(round);
           }
         });

@@ -61,6 +61,7 @@ class FakeStore implements Store {
 
   /// The pairs that it claims to have kept past their day.
   long undatedPairs;
+  boolean compares = true;
 
   IntConsumer applying = _ -> {};
   private int flushedSlices;
@@ -266,7 +267,7 @@ class FakeStore implements Store {
 
   @Override
   public boolean hasDays() {
-    return undatedPairs != 0;
+    return undatedPairs != 0 && compares;
   }
 
   @Override

@@ -1,15 +1,18 @@
 package reach.store;
 
+import reach.change.Days;
+import java.util.Collections;
+import java.util.List;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 
-/// Sums over some segments' pairs and days, by which two copies tell which of them to keep.
+/// Sums over some segments' pairs and days, by which copies tell which of them to keep.
 ///
 /// Release 0.7.0 harmed days in two ways. After a revert it could drop them, and a sweep then dated
 /// the pairs anew. After a mend it could fall back to older ones, and the pairs expired early. A
 /// sound copy beside the first kind of harm looks just like the second kind beside a sound copy. So
-/// the copy whose pairs last longer is kept, unless the other [shows][#hasDaysDroppedBy] its harm.
+/// [evidence][#hasDaysDroppedBy] decides first, then a majority, and then whose pairs last longest.
 ///
 /// @param byDay how many pairs have each day, or would if 0.7.0 had not hidden it
 /// @param exposed those among them that are [exposed][reach.store.days.DayLookup#exposedDay]. It
@@ -39,11 +42,30 @@ public record DayDigest(
     return hash != other.hash;
   }
 
-  /// Of two that differ, just one does.
-  public boolean givesWayTo(DayDigest other) {
-    boolean harmed = other.hasDaysDroppedBy(this);
-    return differsFrom(other)
-        && (harmed == hasDaysDroppedBy(other) ? BY_WHAT_LASTS.compare(this, other) < 0 : harmed);
+  /// The copy that the others should be made from. It does not depend on their order.
+  public static DayDigest soundestOf(List<DayDigest> all) {
+    List<DayDigest> unrefuted =
+        all.stream()
+            .filter(each -> all.stream().noneMatch(other -> other.hasDaysDroppedBy(each)))
+            .toList();
+    DayDigest longest = Collections.max(unrefuted.isEmpty() ? all : unrefuted, BY_WHAT_LASTS);
+    return unrefuted.stream()
+        .filter(each -> 2 * all.stream().filter(each::differsFrom).count() < all.size())
+        .filter(agreed -> !longest.hasRenewalsBeyond(agreed))
+        .findFirst()
+        .orElse(longest);
+  }
+
+  /// Whether the latest pairs that it alone has are of several days, which no one sweep gives.
+  private boolean hasRenewalsBeyond(DayDigest other) {
+    int lacking =
+        other.byDay.keySet().stream()
+            .filter(day -> exceeds(other.byDay, byDay, day))
+            .reduce(Days.NONE, Math::max);
+    return byDay.keySet().stream()
+            .filter(day -> day > lacking && exceeds(byDay, other.byDay, day))
+            .count()
+        > 1;
   }
 
   /// Whether it still has a day as a revert left it, and the other has fewer pairs of that day.
