@@ -64,7 +64,9 @@ final class CopyChecker {
             METHOD,
             (request, deadline) -> {
               var range = Versioned.read(request, Comparison.Range.class);
-              GuardedStore store = replicas.require(range.group()).at(range.snapshot(), deadline);
+              Replica replica = replicas.require(range.group());
+              replica.noteDaysElsewhere();
+              GuardedStore store = replica.at(range.snapshot(), deadline);
               return worker.call(() -> Versioned.write(store.use(range::digestIn)), deadline);
             });
   }
@@ -117,7 +119,7 @@ final class CopyChecker {
   }
 
   private Stream<Pairing> pairings() {
-    return replicas.working().stream().filter(Replica::hadDays).filter(this::isHolder).map(this::pairingOf);
+    return replicas.working().stream().filter(Replica::mayDiffer).filter(this::isHolder).map(this::pairingOf);
   }
 
   /// A copy that is incoming or spare has no vote.

@@ -52,7 +52,6 @@ final class Replica {
   private final int group;
   private final String shards;
   private final GuardedStore store;
-  private final boolean hadDays;
   private final MinimumRetention retention;
   private final ScrubSchedule scrubs;
   private final Loop follower;
@@ -60,6 +59,7 @@ final class Replica {
   private final Signal advanced = new Signal();
   private final AtomicLong writes = new AtomicLong();
   private volatile Settled settled;
+  private volatile boolean mayDiffer;
   private volatile long applied;
   private volatile long flushed;
   private volatile long diskBytes;
@@ -76,7 +76,7 @@ final class Replica {
     store = new GuardedStore(opened, shards);
     retention = new MinimumRetention(scheduler.clock()::nanos);
     scrubs = new ScrubSchedule(scheduler, store, node.diskHealth());
-    hadDays = opened.hasDays();
+    mayDiffer = opened.hasDays();
     applied = opened.applied();
     flushed = opened.flushed();
     diskBytes = opened.diskBytes();
@@ -110,9 +110,13 @@ final class Replica {
     return store;
   }
 
-  /// Whether it was opened with any.
-  boolean hadDays() {
-    return hadDays;
+  /// Whether it or another copy was opened with days.
+  boolean mayDiffer() {
+    return mayDiffer;
+  }
+
+  void noteDaysElsewhere() {
+    mayDiffer = true;
   }
 
   ScrubSchedule scrubs() {

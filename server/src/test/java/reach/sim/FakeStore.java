@@ -267,7 +267,15 @@ class FakeStore implements Store {
 
   @Override
   public boolean hasDays() {
-    return undatedPairs != 0 && compares;
+    return undatedPairs != 0;
+  }
+
+  @Override
+  public int lastSegmentWithin(int first, long pairs) {
+    if (!compares) {
+      throw new Refusal(Reason.UNAVAILABLE, "it makes no comparison of its own");
+    }
+    return Integer.MAX_VALUE;
   }
 
   @Override
