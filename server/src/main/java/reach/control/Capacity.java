@@ -51,6 +51,7 @@ final class Capacity {
   private boolean anyFull;
   private long origin;
   private long inheritedLargest;
+  private @Nullable Long replicaBytes;
 
   /// Goes by an earlier leader's figures for the groups that it does not hear of.
   void takeOver(Bulletin.Room room) {
@@ -61,7 +62,7 @@ final class Capacity {
 
   /// What the next leader should [take over][#takeOver].
   Bulletin.Room room() {
-    return new Bulletin.Room(largestGroup(), origin, smallestLimit);
+    return new Bulletin.Room(largestGroup(), origin, smallestLimit, replicaBytes);
   }
 
   /// A restore empties every replica, even one that is silent now.
@@ -75,6 +76,7 @@ final class Capacity {
 
   Verdict update(Observation observation) {
     countFrom(observation.origin());
+    replicaBytes = FullDisks.replicaBytes(observation).orElse(null);
     limits = observation.manifest().householdLimits();
     smallestLimit =
         limits.entrySet().stream()

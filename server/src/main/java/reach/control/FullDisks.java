@@ -1,5 +1,6 @@
 package reach.control;
 
+import reach.shard.ShardReport;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,6 +21,30 @@ final class FullDisks {
             full ->
                 "the disk is nearly full on %s. Abandon open loads, shorten the pin period, or add disk or shard nodes."
                     .formatted(String.join(", ", full)));
+  }
+
+  /// As in [reach.manifest.Bulletin.Room].
+  static Optional<Long> replicaBytes(Observation observation) {
+    return observation
+        .groups()
+        .boxed()
+        .flatMap(group -> replicaBytes(group, observation).stream())
+        .min(Long::compare);
+  }
+
+  /// That of the middle holder, or of the better one if only two report.
+  private static Optional<Long> replicaBytes(int group, Observation observation) {
+    List<Long> shares =
+        observation.layout().placement(group).holders().stream()
+            .flatMap(node -> observation.shard(node).flatMap(FullDisks::share).stream())
+            .sorted()
+            .toList();
+    return shares.stream().skip(shares.size() / 2).findFirst();
+  }
+
+  private static Optional<Long> share(ShardReport node) {
+    return Optional.ofNullable(node.flushableBytes())
+        .map(bytes -> bytes / Math.max(1, node.replicas().size()));
   }
 
   /// A group's nearly full holders, if they are most. One full copy of three is a failure like any

@@ -20,10 +20,12 @@ final class LargeChanges {
 
   private final Backend backend;
   private final long fewestPairs;
+  private final DiskRoom room;
   private final Semaphore turn = new Semaphore(1, true);
 
   LargeChanges(Backend backend, Sharding sharding) {
     this.backend = backend;
+    room = new DiskRoom(backend.manifest(), sharding.groups());
     fewestPairs = ChangeSize.maxPairs(sharding) / LIMIT_SHARE;
   }
 
@@ -32,16 +34,27 @@ final class LargeChanges {
   Saved inTurn(long pairs, Idempotency idempotency, Deadline deadline, Supplier<Saved> save) {
     // One that was overtaken has had its turn, and other changes now wait for it.
     if (pairs < fewestPairs || idempotency.wasOvertaken()) {
-      return save.get();
+      return ifItFits(pairs, save);
     }
     awaitTurn(deadline);
     try {
       // Sizes are read at the newest snapshot, and so only once every group has applied it.
       var _ = backend.queries().total(new RoaringBitmap(), deadline);
-      return save.get();
+      return ifItFits(pairs, save);
     } finally {
       turn.release();
     }
+  }
+
+  DiskRoom room() {
+    return room;
+  }
+
+  private Saved ifItFits(long pairs, Supplier<Saved> save) {
+    room.require(pairs);
+    Saved saved = save.get();
+    room.take(pairs);
+    return saved;
   }
 
   private void awaitTurn(Deadline deadline) {

@@ -108,6 +108,7 @@ final class RevertRoute {
         return new Saved(first, true);
       }
       Work work = measure(order, deadline);
+      large.room().require(work.pairs);
       exchange.reservation().growTo(requestBytes + RevertLoad.bytesFor(work.pages));
       if (work.pages.size() > 1) {
         exchange.moveTo(bulkWork);

@@ -1,5 +1,6 @@
 package reach.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,17 @@ public record Bulletin(
   /// @param largestGroup in households
   /// @param origin of the last [Restore] to empty the cluster before the count, or 0
   /// @param smallestLimit of the shard nodes, in households, which paces a restore
-  public record Room(long largestGroup, long origin, long smallestLimit) {}
+  /// @param replicaBytes how much more most replicas of every group can write, if all write alike;
+  ///   absent below level 8
+  public record Room(
+      long largestGroup,
+      long origin,
+      long smallestLimit,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long replicaBytes) {
+    public Room(long largestGroup, long origin, long smallestLimit) {
+      this(largestGroup, origin, smallestLimit, null);
+    }
+  }
 
   /// With an empty log, and nothing known of the shard nodes' room.
   public Bulletin(

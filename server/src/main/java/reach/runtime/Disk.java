@@ -40,4 +40,9 @@ public interface Disk {
   /// The bytes that may still be written under a folder, less a reserve for compaction and for the
   /// catalog. It is negative once the reserve is in use.
   long spareBytes(Path folder) throws IOException;
+
+  /// The same with the part of the reserve that a store's flushes may take.
+  default long flushableBytes(Path folder) throws IOException {
+    return spareBytes(folder);
+  }
 }

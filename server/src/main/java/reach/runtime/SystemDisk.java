@@ -1,5 +1,6 @@
 package reach.runtime;
 
+import reach.store.engine.write.Headroom;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
@@ -101,5 +102,11 @@ public final class SystemDisk implements Disk {
   public long spareBytes(Path folder) {
     var volume = folder.toFile();
     return volume.getUsableSpace() - Math.min(MAX_RESERVE_BYTES, volume.getTotalSpace() / 10);
+  }
+
+  @Override
+  public long flushableBytes(Path folder) {
+    var volume = folder.toFile();
+    return volume.getUsableSpace() - Headroom.bytesOf(volume.getTotalSpace());
   }
 }

@@ -38,9 +38,18 @@ public final class ReplicaFolders {
     return folders;
   }
 
-  /// As [Disk#spareBytes]. The folders may be on a volume of their own.
+  /// As [Disk#spareBytes].
   long spareBytes() throws IOException {
-    return disk.spareBytes(disk.list(data).contains(ROOT) ? root : data);
+    return disk.spareBytes(volume());
+  }
+
+  long flushableBytes() throws IOException {
+    return disk.flushableBytes(volume());
+  }
+
+  /// The folders may be on one of their own.
+  private Path volume() throws IOException {
+    return disk.list(data).contains(ROOT) ? root : data;
   }
 
   /// Where a restore keeps the saved group that it is loading. Like a copy that is being made, it

@@ -1,5 +1,6 @@
 package reach.shard;
 
+import reach.wire.FormatLevel;
 import static reach.base.Checks.require;
 
 import io.micrometer.core.instrument.Gauge;
@@ -266,7 +267,8 @@ public final class ShardNode implements AutoCloseable {
         starting,
         HeldHouseholds.of(host, replicas),
         manager.strays(),
-        manager.unusable());
+        manager.unusable(),
+        FormatLevel.current() >= FormatLevel.SECOND ? manager.flushableBytes() : null);
   }
 
   /// No shard file on this node holds a pair that was erased at or before this snapshot.

@@ -1,5 +1,6 @@
 package reach.shard;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import reach.manifest.Slot;
 /// @param households those in its heap
 /// @param strays the replicas that it keeps, and does not use
 /// @param unusable the groups whose folders it has found damaged, or older than the log
+/// @param flushableBytes how much more its replicas can write before they stop; absent below level 8
 public record ShardReport(
     List<Claim> replicas,
     List<Integer> folders,
@@ -29,7 +31,8 @@ public record ShardReport(
     boolean starting,
     HeldHouseholds households,
     List<Stray> strays,
-    List<Integer> unusable) {
+    List<Integer> unusable,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long flushableBytes) {
 
   /// Of a node with no strays and no unusable folders.
   public ShardReport(
@@ -51,7 +54,8 @@ public record ShardReport(
         starting,
         households,
         List.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   public Optional<Claim> claim(int group) {

@@ -37,6 +37,7 @@ class CapacityTest {
   private List<Placement> placements =
       List.of(Placement.settled(FIRST), Placement.settled(List.of("n1", "n2", "n3")));
   private final Capacity capacity = new Capacity();
+  private Map<String, Long> flushable = Map.of();
   private final Map<String, Heartbeat.Report> answers = new HashMap<>();
 
   /// What the catalog has from each node's last boot.
@@ -383,6 +384,17 @@ class CapacityTest {
     assertThat(verdict().overfull()).isTrue();
   }
 
+  @Test
+  void theRoomOnDiskIsWhatMostHoldersHaveForEachReplica() {
+    allAnswer(LIMIT, 0);
+    capacity.update(observation());
+    assertThat(capacity.room().replicaBytes()).isNull();
+    flushable = Map.of("n0", 0L, "n1", 6_000L, "n2", 9_000L);
+    allAnswer(LIMIT, 0);
+    capacity.update(observation());
+    assertThat(capacity.room().replicaBytes()).isEqualTo(6_000 / placements.size());
+  }
+
   private int movesToANewNode(long limit) {
     answer("n3", limit, 0);
     capacity.update(observation());
@@ -408,7 +420,7 @@ class CapacityTest {
     }
     var shard =
         new ShardReport(
-            claims, List.of(), List.of(), false, 1, null, false, new HeldHouseholds(limit, held));
+            claims, List.of(), List.of(), false, 1, null, false, new HeldHouseholds(limit, held), List.of(), List.of(), flushable.get(node));
     answers.put(
         node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Findings.UNKNOWN, "1"));
   }

@@ -1,5 +1,7 @@
 package reach.gateway;
 
+import reach.manifest.client.ManifestClient;
+import reach.manifest.Bulletin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 
@@ -62,6 +64,40 @@ class LargeChangesTest extends WithGateway {
 
     released.complete(null);
     json(large.join(), 200);
+  }
+
+  @Test
+  void changesThatTheDisksHaveNoRoomForAreRefusedUntilTheyHave() {
+    json(server.upload("segment,household\na,1\nb,1\n"), 200);
+    String load =
+        json(server.post("/v1/loads", "{\"mode\":\"replace\"}"), 200).get("load").asString();
+    json(server.post("/v1/batches?load=" + load, "segment,household\na,2\n"), 200);
+    server.segmentSize = 1_000;
+    List<Supplier<HttpResponse<String>>> changes =
+        List.of(
+            () -> server.post("/v1/loads/" + load + "/commit?allow_shrink=true", ""),
+            () -> delete("a"));
+    leave(1_000);
+    changes.forEach(change -> assertThat(json(change.get(), 503).toString()).contains("disks"));
+    leave(1_000_000);
+    changes.forEach(change -> json(change.get(), 200));
+  }
+
+  @Test
+  void aChangeThatIsNotYetReportedCountsAgainstTheRoom() {
+    json(server.upload("segment,household\na,1\nb,1\n"), 200);
+    server.segmentSize = 1_000;
+    leave(6_000);
+    json(delete("a"), 200);
+    json(delete("b"), 429);
+  }
+
+  private void leave(long replicaBytes) {
+    ManifestClient manifest = server.backend.manifest();
+    var room = new Bulletin.Room(0, 0, Long.MAX_VALUE, replicaBytes);
+    manifest.hear(
+        new Bulletin(
+            "n0", manifest.progress(), 0, List.of(), false, null, null, false, room, 0, null));
   }
 
   private HttpResponse<String> delete(String segment) {

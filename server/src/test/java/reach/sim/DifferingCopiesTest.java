@@ -59,6 +59,8 @@ class DifferingCopiesTest {
             assertThat(stillHarmed.offers).isZero();
             assertThat(sound.offers).isEqualTo(round);
           }
+          stillHarmed.kill();
+          stillHarmed.start();
         });
   }
 }

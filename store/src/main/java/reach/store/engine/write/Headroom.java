@@ -8,7 +8,7 @@ import reach.store.file.Disk;
 /// The room that a store needs in order to give room back. No file goes before a new index is
 /// written, and no change log before the tables are saved. Only for the holder of the [Committer]'s
 /// lock.
-final class Headroom {
+public final class Headroom {
   private static final long MOST_BYTES = 64L << 20;
   private static final int DISK_PARTS = 32;
 
@@ -40,7 +40,11 @@ final class Headroom {
   }
 
   private long bytes() {
-    return Math.min(MOST_BYTES, folder.diskBytes() / DISK_PARTS);
+    return bytesOf(folder.diskBytes());
+  }
+
+  public static long bytesOf(long diskBytes) {
+    return Math.min(MOST_BYTES, diskBytes / DISK_PARTS);
   }
 
   void releaseForIndex() throws IOException {
