@@ -27,10 +27,17 @@ public final class DetailMender {
 
   /// What one copy can read of some versions: its [DetailFiles#oldest], the key before which it
   /// gives them all, and then each one's key, snapshot and value.
+  ///
+  /// Of a value that was repeated, this copy may keep only the last version, and the one that gives
+  /// a later file only the first. So what no readable snapshot tells apart is given as the last.
   public static byte[] lend(DetailFiles own, Wanted wanted) throws IOException {
+    return read(own, wanted, Math.max(wanted.last, own.oldest()));
+  }
+
+  private static byte[] read(DetailFiles own, Wanted wanted, long through) throws IOException {
     List<DetailFile> files =
         own.files().stream()
-            .filter(file -> file.first() <= wanted.last && file.last() >= wanted.first)
+            .filter(file -> file.first() <= through && file.last() >= wanted.first)
             .toList();
     var versions = new WireWriter();
     long end = wanted.fromKey;
@@ -43,9 +50,10 @@ public final class DetailMender {
           end = at == null ? Versions.END : at.key;
           wholeBytes = versions.size();
         }
-        if (at != null && at.snapshot >= wanted.first && at.snapshot <= wanted.last) {
+        boolean superseded = at != null && at.snapshot >= wanted.last && versions.size() > wholeBytes;
+        if (at != null && at.snapshot >= wanted.first && at.snapshot <= through && !superseded) {
           versions.writeVarint(at.key);
-          versions.writeVarint(at.snapshot);
+          versions.writeVarint(Math.min(at.snapshot, wanted.last));
           versions.writeBytes(at.value());
         }
       }
@@ -78,7 +86,7 @@ public final class DetailMender {
         var wanted = new Wanted(era, damaged.first(), damaged.last(), key);
         var in =
             new WireReader(
-                firstUseful(List.of(lend(own, wanted)), wanted)
+                firstUseful(List.of(read(own, wanted, wanted.last)), wanted)
                     .or(() -> firstUseful(donors.apply(wanted), wanted))
                     .orElseThrow(
                         () -> damaged.file().damaged("is damaged, and no copy has what it held")));

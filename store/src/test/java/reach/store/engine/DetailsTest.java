@@ -1,5 +1,10 @@
 package reach.store.engine;
 
+import reach.store.file.StoreFile;
+import reach.store.details.DetailFiles;
+import reach.store.details.DetailMender;
+import reach.store.details.DetailStore;
+import reach.store.engine.mend.ClosedCopy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -270,6 +275,46 @@ class DetailsTest {
     Path cut = largestIn(copies.get(2));
     Disk.REAL.truncate(cut, Files.size(cut) * 7 / 10);
     mendAndCheck(copies.get(0), copies);
+  }
+
+  /// One donor keeps a repeated name under its first snapshot, and the other under its last.
+  @Test
+  void aRepeatedValueSurvivesTwoFilesThatComeFromDifferentCopies() throws IOException {
+    Path copy = dir.resolve("copy");
+    List<Path> donors = List.of(dir.resolve("late"), dir.resolve("early"));
+    for (Path each : List.of(copy, donors.getFirst(), donors.getLast())) {
+      var batch = new DetailBatch();
+      IntStream.range(0, SEGMENTS).forEach(i -> batch.set(Detail.NAME, i, new byte[50]));
+      var repeat = new DetailBatch();
+      repeat.set(Detail.NAME, 7, new byte[50]);
+      try (Store store = Stores.open(each, new Limits(1 << 20, 1000, 1000, 1, 6), 1)) {
+        store.apply(List.of(batch.slices(1)[0]));
+        if (each.equals(copy)) {
+          store.flush();
+        }
+        store.apply(List.of(repeat.slices(1)[0]));
+        boolean _ = store.compact(each.equals(donors.getFirst()) ? 2 : 0);
+        store.flush();
+      }
+    }
+    DetailFiles files = new ClosedCopy(copy, LIMITS).index().details();
+    assertThat(files.files()).hasSize(2);
+    for (int i = 0; i < 2; i++) {
+      Path donor = donors.get(i);
+      Files.delete(files.files().get(i).file().path());
+      files =
+          DetailMender.mend(
+              files,
+              files.files().get(i),
+              0,
+              wanted -> Mender.details(donor, IDENTITY, wanted).stream().toList(),
+              Disk.REAL,
+              new StoreFile(copy, StoreFile.Kind.DETAILS, i + 1));
+    }
+    DetailFiles mended = files;
+    try (DetailReader reader = new DetailStore(() -> mended).read(2)) {
+      assertThat(reader.described().getCardinality()).isEqualTo(SEGMENTS);
+    }
   }
 
   @Test
