@@ -18,8 +18,12 @@ final class LevelFile implements Loop.Step {
   /// Call this before anything else is read or sent.
   LevelFile(NodeConfig config, Disk disk) throws IOException {
     files = FlagFiles.of(config, disk, "level");
-    saved = files.list().stream().mapToInt(Integer::parseInt).max().orElse(0);
+    saved = levelIn(files);
     FormatLevel.learn(saved);
+  }
+
+  static int levelIn(FlagFiles files) throws IOException {
+    return files.list().stream().filter(name -> name.matches("\\d{1,9}")).mapToInt(Integer::parseInt).max().orElse(0);
   }
 
   @Override
