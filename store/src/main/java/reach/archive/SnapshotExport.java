@@ -83,7 +83,7 @@ public record SnapshotExport(
                 pairs.increment();
                 export.add(household(reader, number), segments.applyAsInt(segment), day);
               };
-          store.readDays(snapshot, dated.toArray(), first, end, sink);
+          store.readDays(snapshot, dated.toArray(), first, end, DaySink.recovering(sink));
           export.flush();
         }
         eachBucket = store.householdNumbers() / (end - first);

@@ -1,5 +1,6 @@
 package reach.store.days;
 
+import reach.wire.FormatLevel;
 /// Takes pairs in the order of lists, each with its [day][reach.change.Days] or `NONE`.
 @FunctionalInterface
 public interface DaySink {
@@ -8,5 +9,21 @@ public interface DaySink {
   /// @param exposedDay as in [DayLookup#exposedDay]
   default void accept(int segment, int household, int day, int exposedDay) {
     accept(segment, household, day);
+  }
+
+  /// Gives a sink the days that release 0.7.0 hid too, once a sweep would recover them.
+  static DaySink recovering(DaySink sink) {
+    boolean recovers = FormatLevel.current() >= FormatLevel.SECOND;
+    return new DaySink() {
+      @Override
+      public void accept(int segment, int household, int day) {
+        sink.accept(segment, household, day);
+      }
+
+      @Override
+      public void accept(int segment, int household, int day, int exposedDay) {
+        sink.accept(segment, household, recovers ? Math.max(day, exposedDay) : day);
+      }
+    };
   }
 }

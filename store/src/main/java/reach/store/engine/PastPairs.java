@@ -52,13 +52,13 @@ final class PastPairs {
           asked.segments(),
           HouseholdNumbers.BUCKETS * asked.part() / asked.parts(),
           HouseholdNumbers.BUCKETS * (asked.part() + 1) / asked.parts(),
-          (segment, household, day) -> {
+          DaySink.recovering((segment, household, day) -> {
             if (!erased.contains(household)) {
               Dated pairs = byDay.computeIfAbsent(day, empty);
               pairs.segments.add(segment);
               pairs.households.add(household);
             }
-          });
+          }));
       return SliceFormat.write(
           byDay.int2ObjectEntrySet().stream()
               .map(day -> day.getValue().toChange(reader, asked.load(), day.getIntKey()))

@@ -1,5 +1,6 @@
 package reach.store.engine;
 
+import reach.question.Question;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -156,6 +157,19 @@ class DaysTest {
       store.apply(List.of(households(1, 2, DAY - 2), SliceFormat.write(sweep)));
 
       assertThat(DatedHistory.daysIn(store, 4, 0).values()).containsExactlyInAnyOrder(DAY - 2, DAY);
+    }
+  }
+
+  @Test
+  void aRevertAfterTheUpgradeRecoversThemToo() throws IOException {
+    FormatLevel.learn(FormatLevel.SECOND);
+    try (LsmStore store = Stores.open(dir, SMALL, 1)) {
+      store.apply(List.of(households(0, 3, Days.NONE), households(0, 1, DAY - 3)));
+      byte[] slice = store.pastPairs(new Question.PastPairs(2, new int[] {0}, 0, 1, 1), 2);
+
+      assertThat(SliceFormat.read(slice))
+          .map(change -> ((Change.Pairs) change).day())
+          .containsExactly(Days.NONE, DAY - 3);
     }
   }
 
