@@ -20,8 +20,7 @@ A load that filled them did the same after it was abandoned. Every plan got 503,
 **Options that lost.** Deleting expired files before the index is written needs no room, but a crash in between leaves a damaged store. A spare file alone is not enough, since another store's flush takes its blocks.
 Stopping adds for one full node would break the promise that one failure refuses nothing.
 
-**Still open.** A commit, revert or deletion is admitted whatever room it needs. Its changes are kept until it has ended, so one that needs more than is free stops the replica until the disk is made larger.
-`FullDiskTest.aDeletionNeedsNoMoreRoomThanIsLeft` is expected to fail.
+A commit, revert or deletion that needs more than is free is [refused](large-change-fills-shard-disks.md).
 
 **Cost.** Adds stop 2 GB earlier, or a tenth of a smaller disk. No format changes: the question is an old command, and the refusal travels as that of a full heap does.
 

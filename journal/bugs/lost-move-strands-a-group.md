@@ -15,6 +15,6 @@ The same test restarted all nodes as soon as one asked for it, and the catalog h
 
 **Cost.** One more list in each shard node's report, as a rule empty. Such a move does not ask whether the node has heap to spare, since no other node can serve the group.
 
-**Limits.** The leader knows only of the folders of nodes that answer. Copies are [mended](../../docs/replication.md#when-every-copy-is-damaged) only from holders, so such folders cannot mend each other if all are damaged.
+**Limits.** The leader knows only of the folders of nodes that answer.
 
 **Tests.** `LostMoveTest`. Without the fix, five of its cases make no progress, and the one with strays finds their nodes drained.

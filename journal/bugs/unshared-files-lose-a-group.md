@@ -17,13 +17,22 @@
 
 A checksum alone is too weak for the tables: a frame has 256 KiB, so one case in 2,000 of worse damage looks like one bit. For a load's page it is under one in 100,000, and only if the damage stays within one block. That risk is taken, since the group is lost otherwise.
 
-**Still open.** Wider damage to the index, the tables or an old load, in every copy at once. Two ways were worked out and not built.
-The tables could be made again from another copy's households and this one's rows, but copies number households differently once they have forgotten some, and nothing else in a copy says which number is whose.
-A load could be joined from all copies' sound pages, but its runs overlap, so no count shows that the result is whole.
-`UnsharedFilesTest.aZeroedSectorOfTheTablesComesFromAnotherCopy` and `aLoadThatIsOlderThanThePinsComesFromAnotherCopy` are expected to fail.
+**A second fix** covers wider damage.
 
-Folders that a move left behind still cannot mend each other, as `SalvageTest.aFolderThatAMoveLeftBehindHelpsToMend` shows. The mender would have to ask every shard node, and the leader to try a folder again that it has passed over. That was not tried.
+| what is lost | comes from | confirmed by |
+|---|---|---|
+| a sector of the tables | a draft of its frame, with counts from the copy's runs and households from other copies, even from their damaged frames (`TablesDraft`) | the frame's checksum, in at most 15 guesses a donor, and a whole scrub |
+| pages or runs of an older load | other copies, a segment and bucket at a time (`OldLoads`) | their checksums. A copy gives only ranges in which it can read every run. |
+| a frame with changes on both sides of a load's batch | another copy's parts, less the frame's own sound changes (`SplitChanges`) | its checksum and the log's digest |
 
-**Cost.** None until a mend. Nodes have one more call, `shard.knows`.
+Folders that a move left behind are donors too, and a mended folder no longer counts as unusable, so the leader tries it again.
+
+Two guesses of the first fix were wrong. A load needs no count to be known as whole, since each copy knows which ranges it cannot read. And copies need not number households alike: a position and its placement lie apart, and either finds the other.
+
+**Still open.** A copy with no index lends no pair, and `MendingTest.anOldPairComesFromACopyWithNoIndex` is expected to fail. Only the index has the mask that a run's blocks are decoded by, and says which runs are lists, rows, days or kept changes.
+Each could be guessed, but the taker checks only a count, which wrong pairs would pass. It would take a second copy of the index, or runs that describe themselves, and both are new formats.
+Tables are still refused if the damage takes a frame's checksum or the list of erased households.
+
+**Cost.** None until a mend. Nodes have four more calls: `shard.knows`, `shard.households`, `shard.staged` and `shard.has-folder`.
 
 **Tests.** The rest of `UnsharedFilesTest`. One of them forges checksums so that the guess is wrong, and sees it refused.

@@ -79,7 +79,7 @@ class FullDiskTest {
     assertHasRecovered();
   }
 
-  /// All the changes of a snapshot are kept until it has ended.
+  /// All the changes of a snapshot are kept until it has ended, so gateways refuse such a deletion.
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void aDeletionNeedsNoMoreRoomThanIsLeft() throws IOException {
