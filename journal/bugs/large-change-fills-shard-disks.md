@@ -12,7 +12,7 @@ It also counts its own changes of the last 10 s, which that figure may lack.
 **The option that lost.** A replica could trim and merge a snapshot's first parts while it applies the rest. That ends every live pin, or answers no plan until they have expired.
 `FullDiskTest.aDeletionNeedsNoMoreRoomThanIsLeft` asks for it, and is still expected to fail.
 
-**Cost.** A commit is judged by all that it may change, so one that changes little can be refused on a nearly full disk. At the limit of a request that is 48 MB for each replica. Two messages have one more field, at level 8.
+**Cost.** A commit is judged by all that it may change, so one that changes little can be refused on a nearly full disk. It counts 9 bytes a change, or 36 MB a replica at the limit of a request. Dense data takes less: on real nodes with 11 MB free, a deletion of 1.5M pairs was refused, and then took 4.5 MB in six parts. Two messages have one more field, at level 8.
 
 **What is left.** Changes that come through several gateways within 10 s do not see each other, and sweeps are not judged.
 

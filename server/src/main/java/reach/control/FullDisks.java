@@ -1,8 +1,8 @@
 package reach.control;
 
-import reach.shard.ShardReport;
 import java.util.List;
 import java.util.Optional;
+import reach.shard.ShardReport;
 
 /// Stops adds while the shard nodes still have their reserve of disk. A replica that runs out
 /// cannot apply what was acknowledged, so it answers no plan, and never reaches a change that frees

@@ -13,8 +13,8 @@ import reach.manifest.client.ManifestClient;
 /// Refuses a commit, revert or deletion that the shards' disks may have no room for. Its changes
 /// are kept for pins, so even a deletion first takes room, and replicas that run out stop.
 final class DiskRoom {
-  /// In the change log, in both orders of runs, and in the days.
-  private static final int BYTES_A_CHANGE = 12;
+  /// In the change log and in both orders of runs, for sparse data.
+  private static final int BYTES_A_CHANGE = 9;
 
   /// By then a saved change has been flushed, and the leader's figure has it.
   private static final Duration UNREPORTED = Duration.ofSeconds(10);
@@ -42,7 +42,8 @@ final class DiskRoom {
     }
     lately.removeIf(taken -> taken.reported.passed());
     if (pairs > Math.max(0, fitting - lately.stream().mapToLong(Taken::pairs).sum())) {
-      throw new Refusal(Reason.OVERLOADED, "earlier changes may need the rest of the shards' disks");
+      throw new Refusal(
+          Reason.OVERLOADED, "earlier changes may need the rest of the shards' disks");
     }
   }
 

@@ -23,7 +23,11 @@ final class LevelFile implements Loop.Step {
   }
 
   static int levelIn(FlagFiles files) throws IOException {
-    return files.list().stream().filter(name -> name.matches("\\d{1,9}")).mapToInt(Integer::parseInt).max().orElse(0);
+    return files.list().stream()
+        .filter(name -> name.matches("\\d{1,9}"))
+        .mapToInt(Integer::parseInt)
+        .max()
+        .orElse(0);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package reach.runtime;
 
-import reach.store.engine.write.Headroom;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import reach.io.SafeFiles;
+import reach.store.engine.write.Headroom;
 
 /// The real file system.
 public final class SystemDisk implements Disk {

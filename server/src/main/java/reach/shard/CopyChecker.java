@@ -1,15 +1,13 @@
 package reach.shard;
 
-import java.util.function.Function;
-import java.util.OptionalInt;
-import java.util.Comparator;
-import reach.wire.FormatLevel;
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +19,7 @@ import reach.runtime.Timing;
 import reach.runtime.Versioned;
 import reach.runtime.Workers;
 import reach.store.DayDigest;
+import reach.wire.FormatLevel;
 
 /// Finds the replicas that release 0.7.0 left unlike their peers. Each that has days is compared
 /// with the other holders, once after it is opened, and is rebuilt if one of those is sounder.
@@ -106,9 +105,7 @@ final class CopyChecker {
     if (sounder.isPresent()) {
       Member peer = next.peers.get(sounder.getAsInt());
       replicas.sounderPeers().put(next.replica.claim().group(), peer);
-      next.replica
-          .store()
-          .markUnusable("its pairs or days differ from those on " + peer.name());
+      next.replica.store().markUnusable("its pairs or days differ from those on " + peer.name());
     } else if (comparison.isDone() && comparison.differs()) {
       // The peer may not know yet. So it is compared until it has been rebuilt.
       comparisons.remove(next);
@@ -119,12 +116,19 @@ final class CopyChecker {
   }
 
   private Stream<Pairing> pairings() {
-    return replicas.working().stream().filter(Replica::mayDiffer).filter(this::isHolder).map(this::pairingOf);
+    return replicas.working().stream()
+        .filter(Replica::mayDiffer)
+        .filter(this::isHolder)
+        .map(this::pairingOf);
   }
 
   /// A copy that is incoming or spare has no vote.
   private boolean isHolder(Replica replica) {
-    return node.manifest().layout().placement(replica.claim().group()).holders().contains(host.name());
+    return node.manifest()
+        .layout()
+        .placement(replica.claim().group())
+        .holders()
+        .contains(host.name());
   }
 
   private Pairing pairingOf(Replica replica) {
@@ -138,12 +142,15 @@ final class CopyChecker {
   }
 
   private Comparison comparisonOf(Pairing pairing) {
-    Function<Member, Function<Comparison.Range, DayDigest>> asking = peer -> range -> ask(peer, range);
+    Function<Member, Function<Comparison.Range, DayDigest>> asking =
+        peer -> range -> ask(peer, range);
     return comparisons.computeIfAbsent(
         pairing,
         _ ->
             new Comparison(
-                pairing.replica.claim().group(), STEP_PAIRS, pairing.peers.stream().map(asking).toList()));
+                pairing.replica.claim().group(),
+                STEP_PAIRS,
+                pairing.peers.stream().map(asking).toList()));
   }
 
   private DayDigest ask(Member peer, Comparison.Range range) {

@@ -1,6 +1,5 @@
 package reach.shard;
 
-import reach.sketch.Households;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import reach.change.Change;
 import reach.manifest.Slot;
 import reach.sketch.Household;
+import reach.sketch.Households;
 import reach.store.Donors;
 import reach.store.Store;
 import reach.store.details.DetailMender;

@@ -1,6 +1,5 @@
 package reach.shard;
 
-import reach.wire.FormatLevel;
 import static reach.base.Checks.require;
 
 import io.micrometer.core.instrument.Gauge;
@@ -39,6 +38,7 @@ import reach.store.Store;
 import reach.store.details.DetailReader;
 import reach.stream.StepServer;
 import reach.stream.StreamRoutes;
+import reach.wire.FormatLevel;
 
 /// The shard role. It answers each [GroupCall] from that group's store, and serves the stream.
 public final class ShardNode implements AutoCloseable {

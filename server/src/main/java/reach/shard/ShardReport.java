@@ -14,13 +14,14 @@ import reach.manifest.Slot;
 ///   or because all its tries have failed for `dead_seconds`. Its spare bytes tell which.
 /// @param diskFailing whether writes have lately failed
 /// @param spareBytes how much more its disk can take
-/// @param converting how far it has come in converting replicas from 0.3.0, while it does, or
-///   else that it is [comparing][CopyChecker#isInDoubt] those of 0.7.0
+/// @param converting how far it has come in converting replicas from 0.3.0, while it does, or else
+///   that it is [comparing][CopyChecker#isInDoubt] those of 0.7.0
 /// @param starting whether it has yet to open some of the replicas on its disk
 /// @param households those in its heap
 /// @param strays the replicas that it keeps, and does not use
 /// @param unusable the groups whose folders it has found damaged, or older than the log
-/// @param flushableBytes how much more its replicas can write before they stop; absent below level 8
+/// @param flushableBytes how much more its replicas can write before they stop; absent below level
+///   8
 public record ShardReport(
     List<Claim> replicas,
     List<Integer> folders,

@@ -1,6 +1,5 @@
 package reach.shard;
 
-import reach.sketch.Households;
 import static reach.base.Checks.invariant;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import reach.manifest.Slot;
 import reach.sketch.Household;
+import reach.sketch.Households;
 import reach.store.Donors;
 import reach.store.Store;
 import reach.store.details.DetailMender;

@@ -420,7 +420,17 @@ class CapacityTest {
     }
     var shard =
         new ShardReport(
-            claims, List.of(), List.of(), false, 1, null, false, new HeldHouseholds(limit, held), List.of(), List.of(), flushable.get(node));
+            claims,
+            List.of(),
+            List.of(),
+            false,
+            1,
+            null,
+            false,
+            new HeldHouseholds(limit, held),
+            List.of(),
+            List.of(),
+            flushable.get(node));
     answers.put(
         node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Findings.UNKNOWN, "1"));
   }

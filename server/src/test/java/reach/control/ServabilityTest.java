@@ -79,7 +79,8 @@ class ServabilityTest {
             false,
             CapacityTest.ROOMY,
             List.of(stray),
-            List.of(), null);
+            List.of(),
+            null);
     answers.put(
         "n1", new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Findings.UNKNOWN, "1"));
     assertThat(obstacle(false).orElseThrow()).contains("on n1 is ahead of the catalog");

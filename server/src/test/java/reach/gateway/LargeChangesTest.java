@@ -1,7 +1,5 @@
 package reach.gateway;
 
-import reach.manifest.client.ManifestClient;
-import reach.manifest.Bulletin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 
@@ -12,6 +10,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import reach.manifest.Bulletin;
+import reach.manifest.client.ManifestClient;
 
 class LargeChangesTest extends WithGateway {
   @Test
@@ -87,7 +87,7 @@ class LargeChangesTest extends WithGateway {
   void aChangeThatIsNotYetReportedCountsAgainstTheRoom() {
     json(server.upload("segment,household\na,1\nb,1\n"), 200);
     server.segmentSize = 1_000;
-    leave(6_000);
+    leave(4_000);
     json(delete("a"), 200);
     json(delete("b"), 429);
   }

@@ -1,14 +1,13 @@
 package reach.shard;
 
-import reach.store.DayDigest;
-import java.util.stream.Stream;
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +20,7 @@ import reach.change.PairBatch;
 import reach.change.SliceFormat;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
+import reach.store.DayDigest;
 import reach.store.SnapshotReader;
 import reach.store.Store;
 import reach.store.engine.LsmStore;

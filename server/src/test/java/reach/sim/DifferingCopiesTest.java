@@ -1,10 +1,10 @@
 package reach.sim;
 
-import reach.manifest.ClusterStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.sim.ScenarioTest.play;
 
 import org.junit.jupiter.api.Test;
+import reach.manifest.ClusterStatus;
 import reach.sim.Cluster.Shape;
 
 class DifferingCopiesTest {
@@ -18,7 +18,7 @@ class DifferingCopiesTest {
           for (int place = 0; place < 3; place++) {
             SimNode holder = cluster.holders(0).get(place);
             holder.kill();
-            holder.undatedPairs = 1 + place;
+            holder.undatedPairs = 1L + place;
             holder.compares = place == 0;
             holder.start();
           }

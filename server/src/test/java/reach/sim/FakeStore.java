@@ -1,6 +1,5 @@
 package reach.sim;
 
-import java.util.Map;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
@@ -61,6 +61,7 @@ class FakeStore implements Store {
 
   /// The pairs that it claims to have kept past their day.
   long undatedPairs;
+
   boolean compares = true;
 
   IntConsumer applying = _ -> {};

@@ -48,6 +48,7 @@ final class SimNode {
 
   /// The pairs that the next store to be opened claims to have kept past their day.
   long undatedPairs;
+
   boolean compares = true;
 
   /// How often its stores have offered their files for a copy.

@@ -1,11 +1,11 @@
 package reach.store;
 
-import reach.change.Days;
 import java.util.Collections;
-import java.util.List;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import reach.change.Days;
 
 /// Sums over some segments' pairs and days, by which copies tell which of them to keep.
 ///

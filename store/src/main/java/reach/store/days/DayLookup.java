@@ -36,7 +36,8 @@ public final class DayLookup {
   }
 
   /// Of the pair that was looked up last, a day that was raised over none, and otherwise
-  /// [Days#NONE]. A revert of release 0.7.0 left days so, until its merges and a sweep dropped them.
+  /// [Days#NONE]. A revert of release 0.7.0 left days so, until its merges and a sweep dropped
+  /// them.
   public int exposedDay() {
     boolean exposed = !DayRecords.sets(own) && DayRecords.dayOf(header) == Days.NONE;
     return exposed ? DayRecords.dayOf(own) : Days.NONE;

@@ -1,6 +1,7 @@
 package reach.store.days;
 
 import reach.wire.FormatLevel;
+
 /// Takes pairs in the order of lists, each with its [day][reach.change.Days] or `NONE`.
 @FunctionalInterface
 public interface DaySink {

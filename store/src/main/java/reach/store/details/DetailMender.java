@@ -50,7 +50,8 @@ public final class DetailMender {
           end = at == null ? Versions.END : at.key;
           wholeBytes = versions.size();
         }
-        boolean superseded = at != null && at.snapshot >= wanted.last && versions.size() > wholeBytes;
+        boolean superseded =
+            at != null && at.snapshot >= wanted.last && versions.size() > wholeBytes;
         if (at != null && at.snapshot >= wanted.first && at.snapshot <= through && !superseded) {
           versions.writeVarint(at.key);
           versions.writeVarint(Math.min(at.snapshot, wanted.last));

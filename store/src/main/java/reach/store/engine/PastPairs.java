@@ -16,6 +16,7 @@ import reach.question.Question;
 import reach.sketch.Households;
 import reach.store.HouseholdNumbers;
 import reach.store.SnapshotReader;
+import reach.store.days.DaySink;
 
 /// Answers a [Question.PastPairs].
 final class PastPairs {
@@ -52,13 +53,14 @@ final class PastPairs {
           asked.segments(),
           HouseholdNumbers.BUCKETS * asked.part() / asked.parts(),
           HouseholdNumbers.BUCKETS * (asked.part() + 1) / asked.parts(),
-          DaySink.recovering((segment, household, day) -> {
-            if (!erased.contains(household)) {
-              Dated pairs = byDay.computeIfAbsent(day, empty);
-              pairs.segments.add(segment);
-              pairs.households.add(household);
-            }
-          }));
+          DaySink.recovering(
+              (segment, household, day) -> {
+                if (!erased.contains(household)) {
+                  Dated pairs = byDay.computeIfAbsent(day, empty);
+                  pairs.segments.add(segment);
+                  pairs.households.add(household);
+                }
+              }));
       return SliceFormat.write(
           byDay.int2ObjectEntrySet().stream()
               .map(day -> day.getValue().toChange(reader, asked.load(), day.getIntKey()))

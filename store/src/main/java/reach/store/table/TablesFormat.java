@@ -1,17 +1,16 @@
 package reach.store.table;
 
-import reach.store.record.LittleEndian;
-import java.util.stream.IntStream;
-import java.util.function.IntUnaryOperator;
-import java.util.OptionalInt;
-import java.util.Optional;
-import java.util.Arrays;
 import static reach.store.HouseholdNumbers.bucketAt;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.sketch.Households;
@@ -20,6 +19,7 @@ import reach.store.SnapshotReader;
 import reach.store.file.Disk;
 import reach.store.file.Frames;
 import reach.store.file.StoreFile;
+import reach.store.record.LittleEndian;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
@@ -243,7 +243,8 @@ public final class TablesFormat {
 
   /// The page of sizes that seems to begin there.
   public static OptionalInt pageAt(byte[] frame, int at) {
-    long page = new WireReader(Arrays.copyOf(Arrays.copyOfRange(frame, at + 1, at + 4), 4)).readVarint();
+    long page =
+        new WireReader(Arrays.copyOf(Arrays.copyOfRange(frame, at + 1, at + 4), 4)).readVarint();
     return frame[at] == SIZES && page <= Integer.MAX_VALUE / PAGE
         ? OptionalInt.of((int) page)
         : OptionalInt.empty();

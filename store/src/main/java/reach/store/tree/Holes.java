@@ -1,7 +1,7 @@
 package reach.store.tree;
 
-import java.util.Objects;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import reach.store.record.Records;

@@ -1,6 +1,5 @@
 package reach.store.engine;
 
-import reach.question.Question;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -23,6 +22,7 @@ import reach.change.Days;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
 import reach.io.SafeFiles;
+import reach.question.Question;
 import reach.sketch.Households;
 import reach.sketch.Sharding;
 import reach.store.engine.mend.ClosedCopy;

@@ -1,10 +1,5 @@
 package reach.store.engine;
 
-import reach.store.file.StoreFile;
-import reach.store.details.DetailFiles;
-import reach.store.details.DetailMender;
-import reach.store.details.DetailStore;
-import reach.store.engine.mend.ClosedCopy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,11 +28,16 @@ import reach.change.Detail;
 import reach.change.DetailBatch;
 import reach.change.DetailColumn;
 import reach.store.Store;
+import reach.store.details.DetailFiles;
+import reach.store.details.DetailMender;
 import reach.store.details.DetailReader;
+import reach.store.details.DetailStore;
+import reach.store.engine.mend.ClosedCopy;
 import reach.store.engine.mend.DonorFolders;
 import reach.store.engine.mend.Mender;
 import reach.store.engine.state.Limits;
 import reach.store.file.Disk;
+import reach.store.file.StoreFile;
 
 /// Holds a store's details to a plain map for each snapshot.
 class DetailsTest {

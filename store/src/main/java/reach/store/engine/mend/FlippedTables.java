@@ -28,7 +28,8 @@ final class FlippedTables {
   private FlippedTables() {}
 
   /// Writes them to a new file, and says whether it could.
-  static boolean rewrite(Index.SavedTables saved, StoreFile file, Folder folder, Donors donors, TablesDraft drafts)
+  static boolean rewrite(
+      Index.SavedTables saved, StoreFile file, Folder folder, Donors donors, TablesDraft drafts)
       throws IOException {
     if (saved.file().path().toFile().length() != saved.bytes()) {
       return false;

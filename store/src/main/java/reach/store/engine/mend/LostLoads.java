@@ -1,12 +1,12 @@
 package reach.store.engine.mend;
 
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicBoolean;
-import reach.store.engine.state.Generation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import reach.store.engine.state.Flushed;
+import reach.store.engine.state.Generation;
 import reach.store.engine.state.Index;
 import reach.store.engine.write.NewFiles;
 import reach.store.log.LogEntry;

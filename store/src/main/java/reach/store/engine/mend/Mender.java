@@ -1,6 +1,5 @@
 package reach.store.engine.mend;
 
-import reach.sketch.Households;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import org.apache.commons.io.function.IOFunction;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.sketch.Household;
+import reach.sketch.Households;
 import reach.store.Donors;
 import reach.store.details.DetailFile;
 import reach.store.details.DetailFiles;
@@ -191,7 +191,8 @@ public final class Mender {
       throws IOException {
     List<StoreFile> files = new ArrayList<>(filesIn(dir));
     files.removeIf(file -> file.kind() != StoreFile.Kind.TABLES);
-    files.addAll(logsOf(dir, identity, new Donors.Stretch(0, wanted.through() + 1, Long.MAX_VALUE)));
+    files.addAll(
+        logsOf(dir, identity, new Donors.Stretch(0, wanted.through() + 1, Long.MAX_VALUE)));
     return TablesDraft.lend(files, wanted);
   }
 

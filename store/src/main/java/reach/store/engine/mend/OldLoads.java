@@ -7,27 +7,27 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import reach.store.engine.state.Index;
-import reach.store.engine.state.Generation;
-import reach.sketch.Households;
-import reach.store.run.Run;
-import reach.store.engine.Recovery;
-import reach.store.record.Merge;
-import reach.store.tree.Tree;
-import reach.store.record.RadixSort;
-import reach.store.record.Longs;
-import reach.store.HouseholdNumbers;
-import reach.store.Donors;
-import reach.store.tree.TreeName;
-import reach.store.engine.write.NewFiles;
-import reach.store.tree.Holes;
-import reach.store.run.DamagedScan;
-import reach.store.record.Records;
-import reach.store.record.RecordSource;
-import reach.store.table.HouseholdTable;
-import reach.store.SnapshotReader;
-import reach.base.Refusal;
 import reach.base.Reason;
+import reach.base.Refusal;
+import reach.sketch.Households;
+import reach.store.Donors;
+import reach.store.HouseholdNumbers;
+import reach.store.SnapshotReader;
+import reach.store.engine.Recovery;
+import reach.store.engine.state.Generation;
+import reach.store.engine.state.Index;
+import reach.store.engine.write.NewFiles;
+import reach.store.record.Longs;
+import reach.store.record.Merge;
+import reach.store.record.RadixSort;
+import reach.store.record.RecordSource;
+import reach.store.record.Records;
+import reach.store.run.DamagedScan;
+import reach.store.run.Run;
+import reach.store.table.HouseholdTable;
+import reach.store.tree.Holes;
+import reach.store.tree.Tree;
+import reach.store.tree.TreeName;
 
 /// Takes what a copy has lost of an open load that is older than its logs from other copies.
 ///
@@ -56,7 +56,12 @@ record OldLoads(TreeName name, Index index, Donors donors, NewFiles created) {
     for (long lost = holes.firstFrom(0); lost != Records.END; ) {
       var wanted =
           new Donors.WantedLoad(
-              index.totals().era(), index.oldest(), name.number(), name.day(), cellOf(lost), MOST_BORROWED);
+              index.totals().era(),
+              index.oldest(),
+              name.number(),
+              name.day(),
+              cellOf(lost),
+              MOST_BORROWED);
       Optional<Donors.Staged> given =
           donors.staged(wanted).stream()
               .filter(each -> each.until() > wanted.from())
@@ -121,10 +126,14 @@ record OldLoads(TreeName name, Index index, Donors donors, NewFiles created) {
     long[] whole = Arrays.stream(records.toArray()).filter(record -> record < end).toArray();
     long[] pairs = Arrays.stream(whole).filter(record -> Records.sign(record) > 0).toArray();
     int[] declared =
-        Arrays.stream(whole).filter(record -> Records.sign(record) < 0).mapToInt(Records::major).toArray();
+        Arrays.stream(whole)
+            .filter(record -> Records.sign(record) < 0)
+            .mapToInt(Records::major)
+            .toArray();
     HouseholdTable table = Recovery.numbersIn(index, 0, HouseholdNumbers.BUCKETS);
     return Optional.of(
-        new Donors.Staged(end, declared, LostPairs.byFingerprint(index.newestBegun(), pairs, table)));
+        new Donors.Staged(
+            end, declared, LostPairs.byFingerprint(index.newestBegun(), pairs, table)));
   }
 
   private static RecordSource soundPartOf(TreeName name, Index index, long from, Holes holes)

@@ -5,19 +5,19 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Predicate;
-import reach.store.table.SizeTable;
-import reach.store.table.Tables;
-import reach.store.run.Run;
-import reach.store.engine.state.Index;
+import reach.sketch.Household;
+import reach.store.HouseholdNumbers;
 import reach.store.engine.state.Delta;
 import reach.store.engine.state.Generation;
-import reach.store.HouseholdNumbers;
-import reach.store.tree.TreeName;
-import reach.store.record.RecordSource;
-import reach.store.tree.Remains;
-import reach.store.record.Records;
+import reach.store.engine.state.Index;
 import reach.store.log.LogFormat;
-import reach.sketch.Household;
+import reach.store.record.RecordSource;
+import reach.store.record.Records;
+import reach.store.run.Run;
+import reach.store.table.SizeTable;
+import reach.store.table.Tables;
+import reach.store.tree.Remains;
+import reach.store.tree.TreeName;
 
 /// What a store's runs and logs tell of its saved tables. Damaged runs make it wrong.
 final class SavedCounts {

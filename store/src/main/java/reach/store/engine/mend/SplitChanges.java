@@ -67,7 +67,8 @@ final class SplitChanges {
             .map(pair -> signs.get(pair) > 0 ? pair : pair | Records.REMOVAL)
             .sorted()
             .toArray();
-    return new LogFormat().write(new LogEntry.Changed(lists, new RadixSort().swapped(lists), gained));
+    return new LogFormat()
+        .write(new LogEntry.Changed(lists, new RadixSort().swapped(lists), gained));
   }
 
   /// Returns what that adds to the population.

@@ -1,8 +1,9 @@
 package reach.store.engine.mend;
 
-import static reach.store.HouseholdNumbers.BUCKETS;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
+import static reach.store.HouseholdNumbers.BUCKETS;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,21 +14,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import reach.store.table.SizeTable;
-import reach.store.table.TablesFormat.Bucket;
-import reach.store.table.TablesFormat.Glimpse;
-import reach.store.engine.state.Index;
-import reach.sketch.Households;
-import reach.store.table.TablesFormat;
-import reach.store.HouseholdNumbers;
-import reach.store.log.LogFormat;
 import reach.sketch.Household;
+import reach.sketch.Households;
 import reach.store.Donors;
+import reach.store.HouseholdNumbers;
+import reach.store.engine.state.Index;
 import reach.store.file.FramePatcher;
 import reach.store.file.Splices;
+import reach.store.file.StoreFile;
+import reach.store.log.LogFormat;
+import reach.store.table.SizeTable;
+import reach.store.table.TablesFormat;
+import reach.store.table.TablesFormat.Bucket;
+import reach.store.table.TablesFormat.Glimpse;
 import reach.wire.Checksum;
 import reach.wire.WireWriter;
-import reach.store.file.StoreFile;
 
 /// Writes a damaged frame of the saved tables again: its counts from the store's own runs, and its
 /// households from what is left of the frame and from another copy. That copy may number them
@@ -66,7 +67,8 @@ final class TablesDraft {
   private byte[] draft(byte[] damaged, TablesFormat.Listing earlier, int copy) {
     var out = new WireWriter();
     for (int next = earlier.nextBucket(); next < BUCKETS && out.size() < damaged.length; next++) {
-      bucketAt(damaged, out.size(), next, copy).ifPresent(found -> found.write(counts::degree, out));
+      bucketAt(damaged, out.size(), next, copy)
+          .ifPresent(found -> found.write(counts::degree, out));
     }
     SizeTable sizes = counts.sizes();
     for (int page = earlier.nextPage(); out.size() < damaged.length; page++) {
@@ -93,7 +95,8 @@ final class TablesDraft {
       return Optional.of(corrected(seen.get().bucket(), theirs));
     }
     boolean followed =
-        seen.filter(Glimpse::countsAgree).isPresent() || TablesFormat.pageAt(damaged, at).isPresent();
+        seen.filter(Glimpse::countsAgree).isPresent()
+            || TablesFormat.pageAt(damaged, at).isPresent();
     List<Household> saved = theirs.stream().takeWhile(not(counts::isNumberedLater)).toList();
     return saved.isEmpty() || (followed && !counts.hasPairsIn(bucket))
         ? Optional.empty()
@@ -111,7 +114,9 @@ final class TablesDraft {
     List<Household> corrected = new ArrayList<>();
     for (Household left : own.households().stream().toList()) {
       Household unknown =
-          (isIn(own, left) && left.position() != 0) || corrected.size() >= theirs.size() ? left : theirs.get(corrected.size());
+          (isIn(own, left) && left.position() != 0) || corrected.size() >= theirs.size()
+              ? left
+              : theirs.get(corrected.size());
       corrected.add(
           byPosition.getOrDefault(
               left.position(), byPlacement.getOrDefault(left.placement(), unknown)));
@@ -130,7 +135,8 @@ final class TablesDraft {
       try (var frames = FramePatcher.open(file, Long.MAX_VALUE)) {
         frames
             .all()
-            .map(frame -> file.kind() == StoreFile.Kind.LOG ? inLog(frame, wanted) : inTables(frame))
+            .map(
+                frame -> file.kind() == StoreFile.Kind.LOG ? inLog(frame, wanted) : inTables(frame))
             .flatMap(Households::stream)
             .filter(each -> wanted.has(HouseholdNumbers.bucketAt(each.position())))
             .forEach(listed::add);
@@ -153,7 +159,8 @@ final class TablesDraft {
     }
     List<Household> found = new ArrayList<>();
     for (int at = 0; at < frame.content().length; at++) {
-      Optional<Glimpse> seen = TablesFormat.glimpse(frame.content(), at).filter(Glimpse::countsAgree);
+      Optional<Glimpse> seen =
+          TablesFormat.glimpse(frame.content(), at).filter(Glimpse::countsAgree);
       if (seen.isPresent()) {
         Bucket bucket = seen.get().bucket();
         bucket.households().stream().filter(each -> isIn(bucket, each)).forEach(found::add);
@@ -169,7 +176,10 @@ final class TablesDraft {
       firstGiven = first;
       given =
           donors.households(new Donors.Buckets(first, first + askedBuckets, snapshot)).stream()
-              .map(all -> all.stream().collect(groupingBy(each -> HouseholdNumbers.bucketAt(each.position()))))
+              .map(
+                  all ->
+                      all.stream()
+                          .collect(groupingBy(each -> HouseholdNumbers.bucketAt(each.position()))))
               .toList();
     }
     return copy < given.size() ? given.get(copy).getOrDefault(bucket, List.of()) : List.of();

@@ -1,6 +1,5 @@
 package reach.store.engine.mend;
 
-import reach.store.engine.state.Generation;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
@@ -15,6 +14,7 @@ import reach.store.Donors;
 import reach.store.days.DayRecords;
 import reach.store.engine.apply.JoinedChanges;
 import reach.store.engine.state.DayLayers;
+import reach.store.engine.state.Generation;
 import reach.store.file.FramePatcher;
 import reach.store.file.StoreFile;
 import reach.store.log.LogEntry;
@@ -60,7 +60,8 @@ final class WholeFrames {
   }
 
   /// As [Donors#logged], once with each copy's parts joined.
-  static List<NavigableMap<Long, byte[]>> offers(Donors.Stretch stretch, Donors donors, List<FramePatcher.Found> damaged) {
+  static List<NavigableMap<Long, byte[]>> offers(
+      Donors.Stretch stretch, Donors donors, List<FramePatcher.Found> damaged) {
     var wider =
         new Donors.Stretch(stretch.after(), stretch.before(), PARTS_TO_WHOLE * stretch.bytes());
     List<NavigableMap<Long, byte[]>> logged = donors.logged(stretch);

@@ -1,12 +1,12 @@
 package reach.store.engine.mend;
 
-import reach.sketch.Households;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import org.apache.commons.io.function.Uncheck;
 import reach.sketch.Household;
+import reach.sketch.Households;
 import reach.store.Donors;
 import reach.store.details.DetailMender;
 import reach.store.engine.Stores;
@@ -57,7 +57,9 @@ public record DonorFolders(List<Path> folders, boolean allAreLost) implements Do
   @Override
   public List<Staged> staged(WantedLoad lost) {
     var few = new WantedLoad(lost.era(), lost.atLeast(), lost.load(), lost.day(), lost.from(), 100);
-    return folders.stream().flatMap(at -> Mender.staged(at, Stores.IDENTITY, few).stream()).toList();
+    return folders.stream()
+        .flatMap(at -> Mender.staged(at, Stores.IDENTITY, few).stream())
+        .toList();
   }
 
   @Override

@@ -1,9 +1,6 @@
 package reach.store.engine.mend;
 
-import reach.store.log.LogFormat;
-import reach.store.file.Frames;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.store.engine.mend.ClosedCopy.flip;
 
@@ -16,7 +13,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.change.Change;
 import reach.change.SliceFormat;
@@ -28,6 +24,8 @@ import reach.store.engine.SimulatedDisk;
 import reach.store.engine.Stores;
 import reach.store.engine.state.Generation;
 import reach.store.engine.state.Limits;
+import reach.store.file.Frames;
+import reach.store.log.LogFormat;
 
 /// Copies whose memtables differ, and whose tables are never saved.
 class PartLogsTest {

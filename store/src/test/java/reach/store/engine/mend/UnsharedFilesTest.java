@@ -1,7 +1,5 @@
 package reach.store.engine.mend;
 
-import reach.store.run.Run;
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,13 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.change.Change;
 import reach.change.PairBatch;
@@ -30,6 +28,7 @@ import reach.store.engine.Stores;
 import reach.store.engine.state.IndexFormat;
 import reach.store.engine.state.Limits;
 import reach.store.file.Frames;
+import reach.store.run.Run;
 import reach.store.tree.TreeName;
 
 /// Damage to the files that no two copies have alike: the index, the tables and an open load's
@@ -175,7 +174,10 @@ class UnsharedFilesTest {
     ClosedCopy first = damaged.twin();
     ClosedCopy second = damaged.twin();
     Path run =
-        damaged.index().tree(TreeName.staged(LOAD, 0)).runs()
+        damaged
+            .index()
+            .tree(TreeName.staged(LOAD, 0))
+            .runs()
             .max(Comparator.comparingLong(Run::records))
             .orElseThrow()
             .file()
