@@ -434,6 +434,11 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [`load --op-column` reordered a pair whose UUID came in two cases](bugs/two-spellings-race-in-two-lanes.md)
 - [Two values in one cell loaded as one ID](bugs/two-values-in-one-cell.md)
 - [A group was lost when every copy had damage in its index, its tables or an open load](bugs/unshared-files-lose-a-group.md)
+- [A restore or a revert dropped the days that a revert on 0.7.0 had hidden](bugs/restore-drops-hidden-days.md)
+- [A stray copy of the level's file stopped a node](bugs/stray-level-file-stops-a-node.md)
+- [A name or price was lost when two files of details came from two copies](bugs/repeated-detail-lost-in-a-mend.md)
+- [A commit, revert or deletion that needed more disk than was free stopped the replicas](bugs/large-change-fills-shard-disks.md)
+- [Healing let one harmed copy replace two sound ones, and `status` did not wait for it](bugs/healing-drops-sound-pairs.md)
 - [A verbatim feed in another case counted twice](bugs/verbatim-digests-count-twice.md)
 - [A node that could not write `members/` took a vote, and never started again](bugs/vote-for-a-node-that-cannot-keep-it.md)
 - [A wide Parquet file was fetched from S3 once for each column of text](bugs/wide-parquet-is-fetched-for-each-column.md)
