@@ -60,18 +60,18 @@ export const count = (request, signal) => call("v1/reach", request, signal);
  * Maps the IDs that cannot be used to "unknown", or to "forbidden" if they are not this token’s.
  * A search can leave a small segment out, but a count refuses exactly those.
  */
-export async function unknownAmong(ids) {
+export async function unknownAmong(ids, pin = {}) {
   // One that is too long would have all refused. The plan will report it under its own field.
   const tooLong = ids.filter((id) => !fits(id));
   const segments = ids.filter(fits);
   const as = (reason, some) => [...some].map((id) => [id, reason]);
   try {
-    if (segments.length > 0) await count({ segments });
+    if (segments.length > 0) await count({ segments, ...pin });
     return new Map(as("unknown", tooLong));
   } catch (problem) {
     if (problem.status === 422) return new Map(as("unknown", [...tooLong, ...problem.unknownSegments]));
     const forbidden = new Set(problem.forbiddenSegments);
-    if (forbidden.size > 0) return new Map([...as("forbidden", forbidden), ...(await unknownAmong(ids.filter((id) => !forbidden.has(id))))]);
+    if (forbidden.size > 0) return new Map([...as("forbidden", forbidden), ...(await unknownAmong(ids.filter((id) => !forbidden.has(id)), pin))]);
     throw problem;
   }
 }

@@ -24,7 +24,7 @@ export async function readPlan(file) {
  * `fields` may pin it, or make it exact. A priced plan gets its cost, unless a pick has lost its price.
  */
 export async function replay(saved, fields, signal) {
-  const unknown = await api.unknownAmong(picksOf(saved));
+  const unknown = await api.unknownAmong(picksOf(saved), { snapshot: fields.snapshot, cluster: fields.cluster });
   const include = picksOf(saved).filter((id) => !unknown.has(id));
   const retired = [...unknown.keys()];
   if (include.length === 0) return { ...saved, segments: [], unmatched: [], retired, isForbidden: [...unknown.values()].includes("forbidden") };

@@ -1022,6 +1022,19 @@ class PageIT {
   }
 
   @Test
+  void anExactCountOfASavedPlanKeepsAPickThatWasDeletedAfterItsSnapshot() throws IOException {
+    ingest(rows("brief/1", 900, 905));
+    changeAnswers("exact: JSON.parse(init.body).exact === true");
+    choose("#open", savedPlan("'target': {}", "cars/new", "brief/1"));
+    browser.awaitText("#picks .id", "cars/new");
+    client.deleteSegments(new Selection(List.of(), List.of("brief/1")));
+
+    browser.find("#exact").click();
+    browser.awaitText("#reach-note", "Counted exactly");
+    assertThat(browser.texts("#picks .id")).containsExactly("cars/new", "brief/1");
+  }
+
+  @Test
   void aComparisonNamesDeletedPicksAndOutlivesACountAndAReload() throws IOException {
     Path saved = savedPlan("'target': {}", "cars/new", "long/gone");
     changeAnswers("exact: JSON.parse(init.body).exact === true");
