@@ -4,7 +4,7 @@ import { amountIn, checkAmount, fillAmount } from "./amounts.js";
 import * as api from "./api.js";
 import { Picker } from "./picker.js";
 import { downloadPlan, savePlan, showPlan, showUnmatched, unpricedNote } from "./plan.js";
-import { fromLink, fromRequest, pricingOf, SUMS, toLink, toRequest, wasNarrowed, withLabels } from "./question.js";
+import { fromLink, fromRequest, mayHold, pricingOf, SUMS, toLink, toRequest, wasNarrowed, withLabels } from "./question.js";
 import { overlap, readPlan, replay, showOverlap } from "./saved.js";
 import { announce, byId, columnsHint, count, fill, fillList, printable, quoted } from "./text.js";
 
@@ -344,7 +344,9 @@ function onSavedPlan(id, action) {
 async function share() {
   // The answer's question has the token's prefixes, and so gives the same plan with any token that covers them.
   const { pool, exclude } = fromRequest(shown.answer.question).lists;
-  const link = toLink({ ...shown.question, lists: { ...shown.question.lists, pool, exclude } });
+  // An excluded ID outside the pool changes nothing, but such a token may not name it.
+  const matters = ({ text, isPrefix, isWords }) => isPrefix || isWords || mayHold(pool, text) || shown.answer.unmatched.includes(text);
+  const link = toLink({ ...shown.question, lists: { ...shown.question.lists, pool, exclude: exclude.filter(matters) } });
   const fits = link.length <= LONGEST_LINK;
   Object.assign(byId("link"), { value: fits ? link : "", hidden: !fits });
   byId("link-box").hidden = false;

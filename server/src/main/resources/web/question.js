@@ -67,6 +67,12 @@ export function fromRequest({ k, candidates, exclude, include, target: { all_of 
   return { k, lists, pricing: pricingOf((name) => others[name]) };
 }
 
+/** Whether the entries of a pool may select a segment. */
+export function mayHold(pool, id) {
+  const isOpen = !pool.some((entry) => entry.isPrefix) && (pool.length === 0 || pool.some((entry) => entry.isWords));
+  return isOpen || pool.some(({ text, isPrefix }) => (isPrefix ? id.startsWith(text) : id === text));
+}
+
 /** Whether the gateway cut a question's pool down to a token's prefixes. */
 export function wasNarrowed(question, answer) {
   const prefixesOf = ({ candidates }) => JSON.stringify([...new Set(candidates?.prefixes)].sort());

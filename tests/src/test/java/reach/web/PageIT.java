@@ -994,6 +994,18 @@ class PageIT {
   }
 
   @Test
+  void aLinkLeavesOutExcludedIdsThatItsPoolLacks() {
+    browser.open(page + "#k=3&pool_prefix=cars/&exclude=cars/used&exclude=geo/ohio&v=1");
+    browser.awaitText("#picks .id", "cars/new");
+    browser.find("#share").click();
+    eventually(
+        () ->
+            assertThat(browser.find("#link").getDomProperty("value"))
+                .contains("used")
+                .doesNotContain("ohio"));
+  }
+
+  @Test
   void wordsThatWereTakenForAPrefixGetAdvice() {
     browser.find("#pool").sendKeys("used cars", Keys.ENTER, Keys.ENTER);
     browser.awaitText("#unmatched", "choose “All with”");
