@@ -39,6 +39,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [More failed exports replaced their segments](bugs/failed-parts-replace-segments.md)
 - [An S3 folder named `data` was refused to keys for just that folder](bugs/folder-named-data-is-refused.md)
 - [A Kafka consumer replayed a mirror, or a topic whose offsets and folder were lost](bugs/kafka-consumer-replays-a-mirror.md)
+- [A shared link was refused to a team that covered its pool](bugs/link-names-ids-outside-its-pool.md)
 - [A plan in a local target stopped far short of `k`](bugs/plan-stops-short-in-target.md)
 - [A plan among 16,000 disjoint segments was never answered](bugs/plan-among-disjoint-segments-never-ends.md)
 - [Parquet and JSON still loaded rows that text refuses](bugs/records-skip-more-checks-of-text.md)
