@@ -15,3 +15,6 @@
 **Cost.** None.
 
 **Test.** `CorrectionsTest.aVolumesOwnFolderHoldsUpNoPurge`.
+
+**A suspect that was tried.** A purge does not wait for a drained node. On real nodes, its replicas were still on disk when `drain` returned, and gone 10 s later, long before any purge can end.
+So only a node that is stopped within those seconds keeps erased pairs. The manual leaves such disks out of the promise, and nothing was changed.
