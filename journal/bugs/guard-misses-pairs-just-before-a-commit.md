@@ -16,6 +16,7 @@ That let a second batch or commit of the turn come between the guard and the com
 
 **Second fix.** Every attempt has the condition again. From format level 8 another load's commit counts only if it may add to this load's segments, which the catalog knows. It keeps one mark for each open load.
 A batch always counts, since the catalog does not read it, but batches never start over. Below level 8, many commits at once are as slow as in the failed try.
+On real nodes, with eight pairs of a large and a small load committed at once, the small one passed unjudged in 10 of 48 before, and in none after. 96 unrelated commits took 7.5 and 7.7 s before, and 7.3 and 8.7 s after, on crowded cores.
 
 **Cost.** Beside a feed, adds wait while the shards catch up and give the sizes. The count of the load is kept from the first attempt.
 

@@ -7,6 +7,7 @@
 **Fix.** They now wait, in any cluster of three or more voters. That node is also sent each mark before an acknowledgement, whatever its roles.
 
 **Cost.** Availability. Where just one node does not vote, a restart of most voters stops the cluster until that node runs. An operator can waive it by starting its folder with an empty `data/`, or by accepting the loss. One failure still stops nothing, and nor does a rolling restart.
+[No proof on the voters' own machines](restarted-voter-waits-for-the-others.md) avoids the wait safely. So with six nodes the harness's `restart_without_one` cannot pass if it draws that node.
 
 **What has no fix.** If every disk that runs is from before a batch, and none names a node that has it, the cluster's state is exactly the one that it had when the images were made. It served then, so it must serve now. That covers a whole cluster that goes back, and voters from before the only nodes that know were added. `UnseenLossIT` has both, and the catalog halts once such a node returns.
 
