@@ -1,5 +1,6 @@
 package reach.ops;
 
+import reach.cluster.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -70,6 +71,16 @@ class VotersIT extends WithCluster {
     folder().build(before.with(LocalRoles.newcomers(before.members(), Set.of(), 7)));
     start(6);
     await().atMost(WAIT).until(() -> Files.exists(marks(6).resolve("voters")));
+  }
+
+  @Test
+  void aNewNodeTakesTheRoleOfOneThatWasForgotten() throws Exception {
+    up("--nodes", 7, "--port", TestPorts.reserve()).succeeded();
+    assertThat(folder().blueprint().members().get(5).roles()).contains(Role.LOG);
+    run("drain", "n5").succeeded();
+    run("forget", "n5").succeeded();
+    up("--nodes", 8).succeeded();
+    assertThat(folder().blueprint().members().getLast().roles()).contains(Role.LOG);
   }
 
   private Outcome voter(Object... arguments) {
