@@ -6,8 +6,10 @@
 
 **Cause.** Its wait counted the time in which there was no source.
 
-**Fix.** The leader blames no node until a source has been there for `dead_seconds`. It may still start a move of the group to a spare node.
+**Fix.** The leader blames no node until a source has been there for `dead_seconds`. The first fix changed only the warning, and the group could still move to a spare node. Moves now go by the same rule. That was not enough either: the node reported its old wait throughout a copy, however long. Its wait now starts afresh at the first offer.
+
+The new test (seed 1) went on failing for a reason of its own: a blank simulated disk has no data folder, so its probe fails, and the node counts as gone. A real node makes that folder at its start.
 
 **Cost.** None.
 
-**Test.** `LaggingNodeTest.anEmptiedNodeIsNotBlamedForTheTimeThatItsSourcesWereDown`.
+**Test.** `LaggingNodeTest.anEmptiedNodeIsNotBlamedForTheTimeThatItsSourcesWereDown` and `norIsItsGroupMovedToASpareNode`.

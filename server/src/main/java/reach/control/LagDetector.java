@@ -41,9 +41,10 @@ final class LagDetector {
   /// @param lagging those, and the nodes that keep their groups only because too many have failed
   /// @param notCopying the nodes that lately could not copy a group
   /// @param onProbation all of those, and the nodes that lagged lately
+  /// @param excused the groups that no node is blamed for not copying
   record Verdict(
-      Set<String> failed, Set<String> lagging, Set<String> notCopying, Set<String> onProbation) {
-    static final Verdict NONE = new Verdict(Set.of(), Set.of(), Set.of(), Set.of());
+      Set<String> failed, Set<String> lagging, Set<String> notCopying, Set<String> onProbation, Set<Integer> excused) {
+    static final Verdict NONE = new Verdict(Set.of(), Set.of(), Set.of(), Set.of(), Set.of());
 
     List<String> warnings() {
       return onProbation.stream().sorted().map(this::warning).toList();
@@ -192,7 +193,8 @@ final class LagDetector {
         toEmpty(observation.layout()),
         Set.copyOf(lagging),
         Set.copyOf(notCopying),
-        Set.copyOf(probationEndsMillis.keySet()));
+        Set.copyOf(probationEndsMillis.keySet()),
+        Set.copyOf(excusedUntilMillis.keySet()));
   }
 
   /// A node that has been emptied counts against the limit until it may have groups again.

@@ -44,9 +44,10 @@ final class ReplicaCopier {
   /// Stages a synced and verified store at snapshot `atLeast` or later. No folder is made before a
   /// source has offered its files.
   ///
+  /// @param offered runs once it has
   /// @return false, with nothing written, if the copy would not fit on this node's disk
   /// @throws IOException if this node's disk fails; the source's faults are refusals
-  boolean copy(Member source, int group, long atLeast, ReplicaFolders folders) throws IOException {
+  boolean copy(Member source, int group, long atLeast, ReplicaFolders folders, Runnable offered) throws IOException {
     byte[] reply =
         ask(
             source,
@@ -54,6 +55,7 @@ final class ReplicaCopier {
             new ReplicaSource.Acquire(group, atLeast),
             Timing.BRIEF_TIMEOUT);
     ReplicaSource.Offer offer = Versioned.read(reply, ReplicaSource.Offer.class);
+    offered.run();
     boolean damaged = false;
     try {
       Path folder = folders.stage();

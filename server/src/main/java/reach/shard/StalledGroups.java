@@ -12,7 +12,7 @@ import reach.runtime.Host;
 ///
 /// It judges only between the steps of [ReplicaManager], so a long copy is left to finish.
 final class StalledGroups {
-  private record Wait(long firstStep, Deadline limit) {}
+  private record Wait(long firstStep, Deadline limit, boolean hadOffer) {}
 
   private final Host host;
   private final Map<Integer, Wait> waits = new TreeMap<>();
@@ -32,14 +32,25 @@ final class StalledGroups {
     steps++;
     waits.keySet().retainAll(nowHeld > held ? Set.<Integer>of() : lacking);
     held = nowHeld;
+    lacking.forEach(group -> waits.computeIfAbsent(group, _ -> begin(false)));
+    stalled = waits.keySet().stream().filter(this::isOver).toList();
+  }
+
+  /// A source has offered a copy. The first offer starts the wait afresh, since the sources may
+  /// have been down until then.
+  void noteOffer(int group) {
+    waits.computeIfPresent(group, (_, wait) -> wait.hadOffer() ? wait : begin(true));
+    stalled = stalled.stream().filter(each -> each != group || isOver(each)).toList();
+  }
+
+  private Wait begin(boolean hadOffer) {
     Deadline limit = host.scheduler().after(Duration.ofSeconds(host.config().deadSeconds()));
-    lacking.forEach(group -> waits.putIfAbsent(group, new Wait(steps, limit)));
-    stalled =
-        waits.entrySet().stream()
-            .filter(each -> each.getValue().limit().passed())
-            .filter(each -> steps - each.getValue().firstStep() > lacking.size())
-            .map(Map.Entry::getKey)
-            .toList();
+    return new Wait(steps, limit, hadOffer);
+  }
+
+  private boolean isOver(int group) {
+    Wait wait = waits.get(group);
+    return wait != null && wait.limit().passed() && steps - wait.firstStep() > waits.size();
   }
 
   /// Those that have had their turn, and have been lacking for `dead_seconds`. Any thread may ask.

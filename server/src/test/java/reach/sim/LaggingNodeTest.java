@@ -183,6 +183,38 @@ class LaggingNodeTest {
         });
   }
 
+  @Test
+  void norIsItsGroupMovedToASpareNode() {
+    play(
+        new Shape(7, 3, 3, 4, 1, 1, 7),
+        cluster -> {
+          cluster.await("truncation", () -> !cluster.progress().logIsWhole());
+          List<SimNode> holders = cluster.holders(0);
+          holders.forEach(SimNode::kill);
+          // A real node makes this folder at its start. Without it the disk's probe fails.
+          var empty = new Volume();
+          var data = new Volume.Folder();
+          empty.root.change(entries -> entries.put("data", data));
+          empty.root.sync();
+          holders.getFirst().replaceDisk(empty);
+          holders.getFirst().start();
+          cluster.passSeconds(3 * Cluster.DEAD_SECONDS);
+          cluster.network.slowness.put("shard.acquire", Duration.ofSeconds(3));
+          cluster.network.slowness.put("shard.read", Duration.ofSeconds(4));
+          holders.subList(1, 3).forEach(SimNode::start);
+          for (int second = 0; second < 3 * Cluster.DEAD_SECONDS; second++) {
+            cluster.passSeconds(1);
+            if (second == Cluster.DEAD_SECONDS - 4) {
+              // The copy begins in time, and lasts beyond it.
+              cluster.network.slowness.remove("shard.acquire");
+            }
+            assertThat(cluster.raft.truth.state().layout().placement(0).outgoing())
+                .isNotEqualTo(holders.getFirst().toString());
+          }
+          cluster.network.slowness.clear();
+        });
+  }
+
   private static void awaitCancellation(Cluster cluster, SimNode target) {
     cluster.await("the move", () -> keepsGroups(cluster, target));
     cluster.await("its end", () -> !keepsGroups(cluster, target));
