@@ -12,7 +12,7 @@
 
 **The same mistake elsewhere.** The hung thread kept its links, so no erasure was reported as purged. Another thread now closes them once the job is abandoned. A restore's shard nodes were not watched, since opening a large saved group is one long step, and one lock held all their jobs. They are watched until they have fetched the group, and take turns by place.
 
-**What is left.** The hung thread keeps its place's turn until the mount answers. `JobsTest.aPlaceThatIsMountedAfreshServesThoughAJobStillHangsInIt` is expected to fail.
+**A place that is mounted afresh.** The hung thread kept its turn until the old mount answered, which may be never. It now loses it after 10 minutes, and each successor after twice as long, so a week of retries hangs ten threads. `JobsTest.aPlaceThatIsMountedAfreshServesThoughAJobStillHangsInIt` shows that.
 
 **Cost.** A place that takes over 3 minutes for one chunk cannot be used.
 

@@ -88,7 +88,7 @@ public final class GroupRestore {
     } finally {
       // It stays if another place's job has a folder in it.
       var _ = folders.toFile().delete();
-      turns.giveBack(place);
+      turns.giveBack(place, job);
     }
   }
 

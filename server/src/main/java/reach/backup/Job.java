@@ -25,7 +25,7 @@ final class Job {
   private final Scheduler scheduler;
   private final CompletableFuture<Void> confirmed = new CompletableFuture<>();
   private volatile boolean answered;
-  private volatile Deadline nextStep;
+  private volatile long lastStepNanos;
   private volatile Deadline lease;
   private volatile BooleanSupplier mayHang = () -> true;
   private volatile boolean stopped;
@@ -34,7 +34,7 @@ final class Job {
   Job(Scheduler scheduler) {
     this.scheduler = scheduler;
     lease = scheduler.after(LEASE);
-    nextStep = scheduler.after(STALL);
+    lastStepNanos = scheduler.clock().nanos();
   }
 
   /// Refuses once the work should stop. The work calls it between steps.
@@ -42,12 +42,17 @@ final class Job {
     if (isAbandoned()) {
       throw new Refusal(Reason.UNAVAILABLE, "the work was given up");
     }
-    nextStep = scheduler.after(STALL);
+    lastStepNanos = scheduler.clock().nanos();
   }
 
   /// Whether one step has taken far too long, as on a mount that hangs.
   boolean hasStalled() {
-    return nextStep.passed() && mayHang.getAsBoolean();
+    return sinceLastStep().compareTo(STALL) >= 0 && mayHang.getAsBoolean();
+  }
+
+  Duration sinceLastStep() {
+    long last = lastStepNanos;
+    return Duration.ofNanos(scheduler.clock().nanos() - last);
   }
 
   /// Says that the rest of the work reads no place, and that its steps may be long. One then counts

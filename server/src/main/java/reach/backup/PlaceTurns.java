@@ -1,25 +1,37 @@
 package reach.backup;
 
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import reach.base.Reason;
 import reach.base.Refusal;
 
 /// Sending or fetching a replica takes a core and the disk's time, so a node does one at a time.
 /// Each place has its own turn, since a job that hangs in one never gives its turn back.
+///
+/// Such a job loses the turn in the end, as the place may have been mounted afresh. Its successor
+/// gets twice as long, so that a mount which stays hung collects few threads.
 final class PlaceTurns {
-  private final Map<String, Job> holders = new ConcurrentHashMap<>();
+  private static final Duration FIRST_PATIENCE = Duration.ofMinutes(10);
 
-  /// Whether the job has got the turn. It refuses if the job that has it has stalled.
-  boolean tryTake(String place, Job job) {
-    Job ahead = holders.putIfAbsent(place, job);
-    if (ahead != null && ahead.hasStalled()) {
+  private record Turn(Job job, Duration patience) {}
+
+  private final Map<String, Turn> turns = new HashMap<>();
+
+  /// Whether the job has got the turn. It refuses if the job that keeps it has stalled.
+  synchronized boolean tryTake(String place, Job job) {
+    Turn ahead = turns.get(place);
+    if (ahead != null && !ahead.job.hasStalled()) {
+      return false;
+    }
+    if (ahead != null && ahead.job.sinceLastStep().compareTo(ahead.patience) < 0) {
       throw new Refusal(Reason.UNAVAILABLE, Jobs.STALLED);
     }
-    return ahead == null;
+    turns.put(place, new Turn(job, ahead == null ? FIRST_PATIENCE : ahead.patience.multipliedBy(2)));
+    return true;
   }
 
-  void giveBack(String place) {
-    holders.remove(place);
+  synchronized void giveBack(String place, Job job) {
+    turns.computeIfPresent(place, (_, turn) -> turn.job.equals(job) ? null : turn);
   }
 }

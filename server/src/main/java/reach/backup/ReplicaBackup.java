@@ -84,7 +84,7 @@ public final class ReplicaBackup {
       try {
         saved = SavedStore.send(checkpoint, identity, writer, watcher);
       } finally {
-        turns.giveBack(place);
+        turns.giveBack(place, job);
       }
       Tally sizes = pinned.sizes();
       List<Chunk> erased = SavedErasures.save(pinned.erased(), writer);

@@ -20,7 +20,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.archive.Backup;
 import reach.archive.Chunk;
 import reach.archive.Location;
@@ -208,27 +207,34 @@ class JobsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a hung job keeps its place's turn until the old mount answers",
-      withExceptions = Refusal.class)
   void aPlaceThatIsMountedAfreshServesThoughAJobStillHangsInIt() {
     var turns = new PlaceTurns();
+    var hung = new Job(scheduler);
+    assertThat(turns.tryTake("/place", hung)).isTrue();
+    skippedNanos.addAndGet(Duration.ofMinutes(10).toNanos());
     assertThat(turns.tryTake("/place", new Job(scheduler))).isTrue();
-    skippedNanos.addAndGet(Duration.ofDays(1).toNanos());
+
+    turns.giveBack("/place", hung);
+    assertThat(turns.tryTake("/place", new Job(scheduler))).isFalse();
+    skippedNanos.addAndGet(Duration.ofMinutes(10).toNanos());
+    assertThatThrownBy(() -> turns.tryTake("/place", new Job(scheduler)))
+        .hasMessageContaining("may hang");
+    skippedNanos.addAndGet(Duration.ofMinutes(10).toNanos());
     assertThat(turns.tryTake("/place", new Job(scheduler))).isTrue();
   }
 
   @Test
   void aJobThatHangsInOnePlaceHoldsUpNoOther() {
     var turns = new PlaceTurns();
-    assertThat(turns.tryTake("/hung", new Job(scheduler))).isTrue();
+    var hung = new Job(scheduler);
+    assertThat(turns.tryTake("/hung", hung)).isTrue();
     assertThat(turns.tryTake("/hung", new Job(scheduler))).isFalse();
     skippedNanos.addAndGet(Job.STALL.toNanos());
     var next = new Job(scheduler);
     assertThat(turns.tryTake("/sound", next)).isTrue();
-    turns.giveBack("/sound");
+    turns.giveBack("/sound", next);
     assertThatThrownBy(() -> turns.tryTake("/hung", next)).hasMessageContaining("may hang");
-    turns.giveBack("/hung");
+    turns.giveBack("/hung", hung);
     assertThat(turns.tryTake("/hung", next)).isTrue();
   }
 
