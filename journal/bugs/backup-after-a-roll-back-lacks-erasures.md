@@ -13,3 +13,5 @@
 **Tests.** `BackupPlaceIT.erasuresOutliveARollBackAndThePruneOfTheirBackup`, and two in `LaterErasuresTest`.
 
 **An independent test of the fix** found that two seconds of 503 from S3 made a list pass for damaged, which dropped its erasures for good, and that one lost page barred the place for ever. Only a failed checksum now counts as damage, and `--new-place` leaves a lost page behind. `LaterErasuresTest` shows both.
+
+**A second test** found the same mistake in that fix. With `--new-place`, a second of 503 made a sound page pass for lost, and 100 erased households came back at a restore. A page is now lost only if it is missing or fails its checksum (`LaterErasuresTest.aPageThatFailsToComeIsNotTakenForLost`).

@@ -20,3 +20,5 @@
 **Tests.** `DigestCaseTest.anErasureInOneCaseFollowsTheHouseholdIntoANewCase` and the three after it.
 
 **An independent test of the fix** found two more ways. A restore took later backups' erasures without noting that they had another case, and now marks the settings (`LaterErasuresTest.erasuresFromAnotherCaseOfDigestsAreMarked`). And a leader on 0.7.0, which cannot tell of erasures, passed for one that knew of none. The answer is now inverted, so that its silence refuses.
+
+A second test found that a restore at level 7 went on with no mark. It now asks for `reach upgrade` first, before it changes anything.

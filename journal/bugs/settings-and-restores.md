@@ -11,3 +11,5 @@
 **Cost.** One field each in the checkpoint and in lists, at level 8.
 
 **Tests.** `RestoreTest.settingsBarNoRestoreAndAPinPeriodThatWasSetStays` and `BackupPlaceIT.aRestoreBringsThePinPeriodAndNamesARuleThatItReplaces`.
+
+**An independent test of the operator's tools** found that a period given to `up` or `configure` did not count as set, since only the nodes' files have it. A restore replaced it, and a backup left it out. Any period there but the default now counts. `BackupPlaceIT.aPinPeriodThatWasGivenAtTheStartCountsAsSet` shows both.

@@ -4,6 +4,7 @@ package reach.api;
 ///
 /// @param oldestSnapshot the oldest for which that holds now
 public record PinPeriod(int pinSeconds, long oldestSnapshot) {
+  public static final int DEFAULT_SECONDS = 3600;
   public static final int MIN_SECONDS = 60;
   public static final int MAX_SECONDS = 604_800;
 }

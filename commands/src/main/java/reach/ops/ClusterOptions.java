@@ -1,5 +1,6 @@
 package reach.ops;
 
+import reach.api.PinPeriod;
 import static java.util.Objects.requireNonNullElse;
 import static reach.base.Checks.require;
 
@@ -17,7 +18,6 @@ import reach.sketch.Sharding;
 /// The settings that are chosen once, when `up` or `configure` makes a cluster.
 final class ClusterOptions {
   private static final int DEFAULT_SHARDS = 600;
-  private static final int DEFAULT_PIN_SECONDS = 3600;
   private static final int DEFAULT_DEAD_SECONDS = 60;
 
   /// Past these numbers of groups, the stream needs relays, and plans need hubs.
@@ -46,7 +46,7 @@ final class ClusterOptions {
       paramLabel = "SECONDS",
       description =
           "How long a snapshot can be pinned after the next was made. Default: "
-              + DEFAULT_PIN_SECONDS
+              + PinPeriod.DEFAULT_SECONDS
               + ".")
   private @Nullable Integer pinSeconds;
 
@@ -75,7 +75,7 @@ final class ClusterOptions {
         local,
         new Sharding(shardCount, requireNonNullElse(groups, Math.min(shardCount, usual))),
         https,
-        requireNonNullElse(pinSeconds, DEFAULT_PIN_SECONDS),
+        requireNonNullElse(pinSeconds, PinPeriod.DEFAULT_SECONDS),
         requireNonNullElse(deadSeconds, DEFAULT_DEAD_SECONDS),
         javaOptions,
         founders,

@@ -89,6 +89,7 @@ final class ClusterRestore {
           Reason.CONFLICT,
           "the backup has newer formats than this cluster; run `reach upgrade` first");
     }
+    var _ = later.digests();
     Restore restore = begin();
     if (restore.whole()
         && !erasures.isEmpty()
@@ -106,11 +107,11 @@ final class ClusterRestore {
         }
         Set<String> taken = later.forEach(newer -> addErasures(newer, restore.origin()));
         submit(() -> new Command.AdvanceRestore(restore.origin(), note(taken)));
-        DigestSettings digests =
-            raised && later.haveAnotherCase() ? backup.digests().asRefolded() : backup.digests();
+        DigestSettings digests = later.digests();
         submit(() -> new Command.RestoreDigests(restore.origin(), digests));
         expire(restore.origin());
-        submit(() -> new Command.FinishRestore(restore.origin(), backup.pinSeconds()));
+        Integer pinSeconds = Moment.hasOwnPinPeriod(node.host().config()) ? null : backup.pinSeconds();
+        submit(() -> new Command.FinishRestore(restore.origin(), pinSeconds));
         LOG.info("Restored {} from {}", backupId, location.place());
       }
     } catch (Refusal refusal) {

@@ -1,5 +1,7 @@
 package reach.backup;
 
+import reach.cluster.NodeConfig;
+import reach.api.PinPeriod;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
@@ -22,14 +24,22 @@ record Moment(
     DigestSettings digests,
     @Nullable Integer pinSeconds) {
 
-  static Moment read(ManifestClient manifest, Deadline deadline) {
+  /// Whether an operator gave the pin period when the cluster was made.
+  static boolean hasOwnPinPeriod(NodeConfig config) {
+    return config.pinSeconds() != PinPeriod.DEFAULT_SECONDS;
+  }
+
+  static Moment read(ManifestClient manifest, NodeConfig config, Deadline deadline) {
     while (true) {
       DigestSettings digests = manifest.digests(deadline);
       Outcome now = manifest.submit(new Command.ReadExpiry(Expiry.NONE.fingerprint()), deadline);
       int pinSeconds = (int) manifest.submit(new Command.ReadPinPeriod(), deadline).number();
+      if (pinSeconds == 0 && hasOwnPinPeriod(config)) {
+        pinSeconds = config.pinSeconds();
+      }
       if (digests.equals(manifest.digests(deadline))) {
         List<ExpiryRule> rules = requireNonNullElse(now.expiry(), Expiry.NONE).rules();
-        return new Moment(now.head(), rules, digests, pinSeconds == 0 ? null : pinSeconds);
+        return new Moment(now.head(), rules, digests, pinSeconds < PinPeriod.MIN_SECONDS ? null : pinSeconds);
       }
     }
   }

@@ -45,10 +45,15 @@ public final class Archive implements AutoCloseable {
 
   Optional<byte[]> loadIfThere(Chunk chunk) {
     Optional<byte[]> content = get(chunk.path(), chunk.bytes() + 1);
-    if (content.isPresent() && !Chunk.sha256Of(content.get()).equals(chunk.sha256())) {
+    if (content.isPresent() && !chunk.matches(content.get())) {
       throw damaged(chunk.path() + " fails its checksum");
     }
     return content;
+  }
+
+  /// Empty if the chunk is missing or fails its checksum. It refuses if the place fails.
+  Optional<byte[]> loadUnlessLost(Chunk chunk) {
+    return get(chunk.path(), chunk.bytes() + 1).filter(chunk::matches);
   }
 
   /// Makes a backup exist. All that it names must have been saved in this generation, or be

@@ -31,4 +31,8 @@ public record Chunk(String sha256, int bytes, String generation) {
     String name = generation.isEmpty() ? sha256 : sha256 + "." + generation;
     return Archive.CHUNKS + "/" + sha256.substring(0, 2) + "/" + name;
   }
+
+  boolean matches(byte[] content) {
+    return sha256Of(content).equals(sha256);
+  }
 }

@@ -1,5 +1,6 @@
 package reach.archive;
 
+import reach.base.Reason;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,13 +17,13 @@ import reach.base.Refusal;
 /// @param cluster the name of the one that is being backed up
 /// @param abandoned from [Succession#abandonedSeries]
 /// @param ancestor whether it once had some other name
-/// @param skipUnreadable whether the operator will do without the pages that cannot be read
+/// @param skipLost whether the operator will do without missing or damaged pages
 public record ForgottenErasures(
     Archive archive,
     String cluster,
     long abandoned,
     Predicate<String> ancestor,
-    boolean skipUnreadable) {
+    boolean skipLost) {
 
   /// @param digests the cluster's settings, marked if the pages come from another case
   public record Carried(List<Chunk> pages, DigestSettings digests) {}
@@ -69,17 +70,14 @@ public record ForgottenErasures(
   }
 
   private Optional<byte[]> load(Chunk page) {
-    try {
-      return Optional.of(archive.load(page));
-    } catch (Refusal cause) {
-      if (skipUnreadable) {
-        return Optional.empty();
-      }
+    Optional<byte[]> content = archive.loadUnlessLost(page);
+    if (content.isEmpty() && !skipLost) {
       throw new Refusal(
-          cause.reason(),
-          ("the erasures from before this cluster went back cannot be read: %s. Put that object back,"
+          Reason.CONFLICT,
+          ("the erasures from before this cluster went back cannot be read: %s is missing or damaged. Put that object back,"
                   + " or send those erasures again, back up with --new-place, and prune the older backups.")
-              .formatted(cause.detail()));
+              .formatted(page.path()));
     }
+    return content;
   }
 }

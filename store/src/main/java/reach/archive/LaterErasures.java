@@ -1,5 +1,7 @@
 package reach.archive;
 
+import reach.wire.FormatLevel;
+import reach.api.DigestSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -72,9 +74,15 @@ public final class LaterErasures {
     return !later.isEmpty() || !own.carriedErasures().isEmpty();
   }
 
-  /// Whether any that were read came from a cluster with another case of digests.
-  public boolean haveAnotherCase() {
-    return otherCase;
+  /// The backup's settings, marked if any erasure that was read came from another case of digests.
+  /// It refuses if the cluster cannot store that mark yet.
+  public DigestSettings digests() {
+    if (otherCase && FormatLevel.current() < FormatLevel.SECOND) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "households that were erased in another case of digests could come back; run `reach upgrade` first");
+    }
+    return otherCase ? own.digests().asRefolded() : own.digests();
   }
 
   /// Refuses for the damage that is cheap to find.

@@ -1,5 +1,6 @@
 package reach.archive;
 
+import reach.wire.FormatLevel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -94,6 +95,20 @@ class LaterErasuresTest {
   }
 
   @Test
+  void aPageThatFailsToComeIsNotTakenForLost() {
+    String page = archive.read(backUp(7, "forgotten")).groups().getFirst().erased().getFirst().path();
+    Archive failing = TestBackups.open(place, (_, path) -> {
+              if (path.equals(page)) {
+                throw new IOException("slow down");
+              }
+            });
+    for (boolean skipLost : List.of(true, false)) {
+      assertThatThrownBy(() -> carry(new ForgottenErasures(failing, "a", 1, _ -> false, skipLost)))
+        .hasMessageContaining("slow down").hasMessageNotContaining("--new-place");
+    }
+  }
+
+  @Test
   void aLostPageIsLeftBehindOnlyIfTheOperatorSaysSo() {
     archive.delete(
         archive.read(backUp(7, "forgotten")).groups().getFirst().erased().getFirst().path());
@@ -107,14 +122,16 @@ class LaterErasuresTest {
     ListName same = backUp(7, "erased");
     var later = new LaterErasures(archive, first, false);
     later.check(() -> {});
-    assertThat(later.haveAnotherCase()).isFalse();
+    assertThat(later.digests().refolded()).isNull();
 
     var json = (ObjectNode) Json.MAPPER.readTree(Json.write(archive.read(same)));
     json.withObject("digests").put("other_lengths", "as_written");
     archive.finish(
         Json.read(Json.write(json), Backup.class), BackupGeneration.join(archive), 0, false);
     later.check(() -> {});
-    assertThat(later.haveAnotherCase()).isTrue();
+    assertThatThrownBy(later::digests).hasMessageContaining("`reach upgrade` first");
+    FormatLevel.learn(FormatLevel.SECOND);
+    assertThat(later.digests().refolded()).isTrue();
     assertThat(
             carried(new ForgottenErasures(archive, "a", 1, _ -> false, false)).digests().refolded())
         .isTrue();

@@ -238,6 +238,24 @@ class BackupPlaceIT extends WithCluster {
   }
 
   @Test
+  void aPinPeriodThatWasGivenAtTheStartCountsAsSet() throws Exception {
+    Path place = temp.resolve("place");
+    up("--port", TestPorts.reserve(), "--nodes", 1, "--pin-seconds", 777).succeeded();
+    ingest("a");
+    run("backup", "--to", place).succeeded();
+
+    startAfresh();
+    run("restore", "--from", place).succeeded();
+    assertThat(run("rollout").succeeded()).containsPattern("pin_seconds +777");
+
+    down();
+    SafeFiles.deleteTree(dir());
+    up("--port", TestPorts.reserve(), "--nodes", 1, "--pin-seconds", 86_400).succeeded();
+    run("restore", "--from", place).succeeded();
+    assertThat(run("rollout").succeeded()).containsPattern("pin_seconds +86400");
+  }
+
+  @Test
   void aMountThatOnlyAnEarlierReleaseNotedIsMissed() throws Exception {
     Path point = Files.createDirectory(temp.resolve("share")).toRealPath();
     up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
