@@ -1,5 +1,7 @@
 package reach.ops;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Map;
@@ -42,7 +44,12 @@ public final class DrainCommand implements Callable<Integer> {
       if (noWait) {
         return 0;
       }
-      while (!isDrained(StatusCommand.fetch(client))) {
+      Set<String> said = new HashSet<>();
+      for (ClusterStatus status; !isDrained(status = StatusCommand.fetch(client)); ) {
+        status.warnings().stream()
+            .filter(warning -> warning.startsWith("The drain of " + name + " "))
+            .filter(said::add)
+            .forEach(out::println);
         Thread.sleep(POLL);
       }
       out.printf("%s is drained: it holds no blocks or shards.%n", name);

@@ -1,5 +1,6 @@
 package reach.control;
 
+import reach.manifest.Layout;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -120,6 +121,7 @@ final class Reconciler {
         Statuses.of(host.config(), observation, !moves.isEmpty(), unservable)
             .withWarnings(room.warnings())
             .withWarnings(lag.warnings())
+            .withWarnings(moves.isEmpty() ? stuckDrains(observation) : List.of())
             .withWarnings(lingering.stream().map(Reconciler::stillHoldsBlocks).toList());
     retired.update(status);
     statusLog.update(status, observation);
@@ -163,6 +165,20 @@ final class Reconciler {
                     new Command.ReleaseBlocks(
                         state.progress().epoch(), node, state.progress().snapshot())));
     return status;
+  }
+
+  /// For a round in which no move could be planned.
+  private static List<String> stuckDrains(Observation observation) {
+    Layout layout = observation.layout();
+    return observation.groups()
+        .filter(group -> !observation.copies(group).isEmpty())
+        .mapToObj(layout::placement)
+        .filter(placement -> placement.incoming() == null)
+        .flatMap(placement -> placement.holders().stream())
+        .filter(layout::isDraining)
+        .distinct()
+        .map("The drain of %s waits for another shard node with room for its groups, on its disk and in its heap."::formatted)
+        .toList();
   }
 
   private static String stillHoldsBlocks(String node) {

@@ -64,6 +64,26 @@ class DiskSpaceTest {
   }
 
   @Test
+  void aDrainWithNoRoomElsewhereSaysSoAndEndsOnceThereIs() {
+    playTwoThirdsFull(
+        ONE_SPARE,
+        cluster -> {
+          SimNode leaving = cluster.holders(0).getFirst();
+          SimNode spare = spare(cluster);
+          spare.volume.capacity = 1;
+          cluster.passSeconds(5);
+          Operator.drain(cluster, leaving);
+          cluster.passSeconds(10);
+          assertThat(cluster.status().warnings())
+              .anyMatch(each -> each.startsWith("The drain of " + leaving) && each.contains("room"));
+          spare.volume.capacity = Long.MAX_VALUE;
+          cluster.await("the drain", () -> !cluster.holders(0).contains(leaving));
+          cluster.passSeconds(2);
+          assertThat(cluster.status().warnings()).noneMatch(each -> each.contains("The drain"));
+        });
+  }
+
+  @Test
   void aNodeThatIsAwayForNinetySecondsStartsNoMoveToANodeWithoutRoom() {
     playTwoThirdsFull(
         NO_SPARE,
