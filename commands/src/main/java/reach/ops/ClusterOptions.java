@@ -1,6 +1,5 @@
 package reach.ops;
 
-import reach.api.PinPeriod;
 import static java.util.Objects.requireNonNullElse;
 import static reach.base.Checks.require;
 
@@ -10,6 +9,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
+import reach.api.PinPeriod;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.ops.blueprint.Blueprint;

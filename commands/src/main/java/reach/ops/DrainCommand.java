@@ -1,10 +1,10 @@
 package reach.ops;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -107,14 +107,16 @@ public final class UpCommand implements Callable<Integer> {
     return existing.with(LocalRoles.newcomers(members, drained, wanted));
   }
 
-  /// The forgotten ones too, which the status leaves out. Only the running cluster knows, so this first starts the nodes that are down.
+  /// The forgotten ones too, which the status leaves out. Only the running cluster knows, so this
+  /// first starts the nodes that are down.
   private Set<String> drainedNodes(ClusterFolder folder, Blueprint existing)
       throws IOException, InterruptedException {
     var readiness = new Readiness(folder, existing, LocalCluster.start(folder, existing));
-    Set<String> active = readiness.awaitStatus(Duration.ofSeconds(waitSeconds)).nodes().stream()
-        .filter(node -> !node.draining())
-        .map(ClusterStatus.Node::name)
-        .collect(Collectors.toSet());
+    Set<String> active =
+        readiness.awaitStatus(Duration.ofSeconds(waitSeconds)).nodes().stream()
+            .filter(node -> !node.draining())
+            .map(ClusterStatus.Node::name)
+            .collect(Collectors.toSet());
     return existing.members().stream()
         .map(Member::name)
         .filter(name -> !active.contains(name))

@@ -124,7 +124,8 @@ final class ClusterBackup {
     String cluster = clusterName();
     var start = new Succession(archive, cluster);
     // Read after the lists, so that only a roll-back can put it behind one of them.
-    Moment now = job.insist(deadline -> Moment.read(node.manifest(), node.host().config(), deadline));
+    Moment now =
+        job.insist(deadline -> Moment.read(node.manifest(), node.host().config(), deadline));
     ManifestReader.Head head = now.head();
     long snapshot = head.snapshot();
     var notes = new BackupNotes(this::ask);

@@ -110,7 +110,8 @@ final class ClusterRestore {
         DigestSettings digests = later.digests();
         submit(() -> new Command.RestoreDigests(restore.origin(), digests));
         expire(restore.origin());
-        Integer pinSeconds = Moment.hasOwnPinPeriod(node.host().config()) ? null : backup.pinSeconds();
+        Integer pinSeconds =
+            Moment.hasOwnPinPeriod(node.host().config()) ? null : backup.pinSeconds();
         submit(() -> new Command.FinishRestore(restore.origin(), pinSeconds));
         LOG.info("Restored {} from {}", backupId, location.place());
       }

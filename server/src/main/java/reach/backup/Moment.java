@@ -1,14 +1,14 @@
 package reach.backup;
 
-import reach.cluster.NodeConfig;
-import reach.api.PinPeriod;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestSettings;
 import reach.api.ExpiryRule;
+import reach.api.PinPeriod;
 import reach.base.Deadline;
+import reach.cluster.NodeConfig;
 import reach.manifest.Command;
 import reach.manifest.Expiry;
 import reach.manifest.ManifestReader;
@@ -39,7 +39,8 @@ record Moment(
       }
       if (digests.equals(manifest.digests(deadline))) {
         List<ExpiryRule> rules = requireNonNullElse(now.expiry(), Expiry.NONE).rules();
-        return new Moment(now.head(), rules, digests, pinSeconds < PinPeriod.MIN_SECONDS ? null : pinSeconds);
+        return new Moment(
+            now.head(), rules, digests, pinSeconds < PinPeriod.MIN_SECONDS ? null : pinSeconds);
       }
     }
   }

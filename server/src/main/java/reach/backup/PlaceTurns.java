@@ -27,7 +27,8 @@ final class PlaceTurns {
     if (ahead != null && ahead.job.sinceLastStep().compareTo(ahead.patience) < 0) {
       throw new Refusal(Reason.UNAVAILABLE, Jobs.STALLED);
     }
-    turns.put(place, new Turn(job, ahead == null ? FIRST_PATIENCE : ahead.patience.multipliedBy(2)));
+    turns.put(
+        place, new Turn(job, ahead == null ? FIRST_PATIENCE : ahead.patience.multipliedBy(2)));
     return true;
   }
 

@@ -185,9 +185,10 @@ final class GroupMoves {
   private boolean cannotKeep(String node, int group) {
     return gone.contains(node)
         || observation.isOutOfHeap(node)
-        || (observation.cannotCopy(node, group) ? !lag.excused().contains(group)
-        : observation.lacksRoom(node, group)
-            && !observation.deletableGroups(node).contains(group));
+        || (observation.cannotCopy(node, group)
+            ? !lag.excused().contains(group)
+            : observation.lacksRoom(node, group)
+                && !observation.deletableGroups(node).contains(group));
   }
 
   private boolean mustLeave(String node, int group) {

@@ -43,7 +43,11 @@ final class LagDetector {
   /// @param onProbation all of those, and the nodes that lagged lately
   /// @param excused the groups that no node is blamed for not copying
   record Verdict(
-      Set<String> failed, Set<String> lagging, Set<String> notCopying, Set<String> onProbation, Set<Integer> excused) {
+      Set<String> failed,
+      Set<String> lagging,
+      Set<String> notCopying,
+      Set<String> onProbation,
+      Set<Integer> excused) {
     static final Verdict NONE = new Verdict(Set.of(), Set.of(), Set.of(), Set.of(), Set.of());
 
     List<String> warnings() {

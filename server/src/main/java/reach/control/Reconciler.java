@@ -1,6 +1,5 @@
 package reach.control;
 
-import reach.manifest.Layout;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import reach.cluster.Role;
 import reach.manifest.Bulletin;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
+import reach.manifest.Layout;
 import reach.manifest.ManifestReader;
 import reach.manifest.Progress;
 import reach.manifest.client.ManifestClient;
@@ -170,14 +170,17 @@ final class Reconciler {
   /// For a round in which no move could be planned.
   private static List<String> stuckDrains(Observation observation) {
     Layout layout = observation.layout();
-    return observation.groups()
+    return observation
+        .groups()
         .filter(group -> !observation.copies(group).isEmpty())
         .mapToObj(layout::placement)
         .filter(placement -> placement.incoming() == null)
         .flatMap(placement -> placement.holders().stream())
         .filter(layout::isDraining)
         .distinct()
-        .map("The drain of %s waits for another shard node with room for its groups, on its disk and in its heap."::formatted)
+        .map(
+            "The drain of %s waits for another shard node with room for its groups, on its disk and in its heap."
+                ::formatted)
         .toList();
   }
 

@@ -47,7 +47,8 @@ final class ReplicaCopier {
   /// @param offered runs once it has
   /// @return false, with nothing written, if the copy would not fit on this node's disk
   /// @throws IOException if this node's disk fails; the source's faults are refusals
-  boolean copy(Member source, int group, long atLeast, ReplicaFolders folders, Runnable offered) throws IOException {
+  boolean copy(Member source, int group, long atLeast, ReplicaFolders folders, Runnable offered)
+      throws IOException {
     byte[] reply =
         ask(
             source,

@@ -75,7 +75,8 @@ class DiskSpaceTest {
           Operator.drain(cluster, leaving);
           cluster.passSeconds(10);
           assertThat(cluster.status().warnings())
-              .anyMatch(each -> each.startsWith("The drain of " + leaving) && each.contains("room"));
+              .anyMatch(
+                  each -> each.startsWith("The drain of " + leaving) && each.contains("room"));
           spare.volume.capacity = Long.MAX_VALUE;
           cluster.await("the drain", () -> !cluster.holders(0).contains(leaving));
           cluster.passSeconds(2);

@@ -1,6 +1,5 @@
 package reach.archive;
 
-import reach.base.Reason;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import reach.api.DigestSettings;
+import reach.base.Reason;
 import reach.base.Refusal;
 
 /// The erasures that a place's backups list, and that a cluster may have lost since, when it was
@@ -19,11 +19,7 @@ import reach.base.Refusal;
 /// @param ancestor whether it once had some other name
 /// @param skipLost whether the operator will do without missing or damaged pages
 public record ForgottenErasures(
-    Archive archive,
-    String cluster,
-    long abandoned,
-    Predicate<String> ancestor,
-    boolean skipLost) {
+    Archive archive, String cluster, long abandoned, Predicate<String> ancestor, boolean skipLost) {
 
   /// @param digests the cluster's settings, marked if the pages come from another case
   public record Carried(List<Chunk> pages, DigestSettings digests) {}

@@ -1,7 +1,5 @@
 package reach.archive;
 
-import reach.wire.FormatLevel;
-import reach.api.DigestSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,8 +9,10 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import reach.api.DigestSettings;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.wire.FormatLevel;
 
 /// The erasures that a place knows of from after one of its backups. Every later backup counts,
 /// since a cluster that was rolled back has forgotten some. So does one that has since gone from

@@ -1,6 +1,5 @@
 package reach.archive;
 
-import reach.wire.FormatLevel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.DigestSettings;
 import reach.base.Json;
+import reach.wire.FormatLevel;
 import tools.jackson.databind.node.ObjectNode;
 
 class LaterErasuresTest {
@@ -96,15 +96,20 @@ class LaterErasuresTest {
 
   @Test
   void aPageThatFailsToComeIsNotTakenForLost() {
-    String page = archive.read(backUp(7, "forgotten")).groups().getFirst().erased().getFirst().path();
-    Archive failing = TestBackups.open(place, (_, path) -> {
+    String page =
+        archive.read(backUp(7, "forgotten")).groups().getFirst().erased().getFirst().path();
+    Archive failing =
+        TestBackups.open(
+            place,
+            (_, path) -> {
               if (path.equals(page)) {
                 throw new IOException("slow down");
               }
             });
     for (boolean skipLost : List.of(true, false)) {
       assertThatThrownBy(() -> carry(new ForgottenErasures(failing, "a", 1, _ -> false, skipLost)))
-        .hasMessageContaining("slow down").hasMessageNotContaining("--new-place");
+          .hasMessageContaining("slow down")
+          .hasMessageNotContaining("--new-place");
     }
   }
 

@@ -1,6 +1,5 @@
 package reach.ops;
 
-import reach.cluster.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import reach.client.ReachClient;
+import reach.cluster.Role;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
 import reach.ops.blueprint.Blueprint;
