@@ -45,7 +45,9 @@ public final class DrainCommand implements Callable<Integer> {
         return 0;
       }
       Set<String> said = new HashSet<>();
-      for (ClusterStatus status; !isDrained(status = StatusCommand.fetch(client)); ) {
+      for (var status = StatusCommand.fetch(client);
+          !isDrained(status);
+          status = StatusCommand.fetch(client)) {
         status.warnings().stream()
             .filter(warning -> warning.startsWith("The drain of " + name + " "))
             .filter(said::add)
