@@ -418,6 +418,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A heap that was too small for a node's replicas crashed it at every start](bugs/small-heap-crashes-at-every-start.md)
 - [Sound exports were refused, with advice that did harm](bugs/sound-exports-refused.md)
 - [One team's refused removals stalled every team's feed](bugs/stale-fence-stalls-every-team.md)
+- [Suspected hangs that did not show](bugs/suspected-hangs-were-tried.md)
 - [On a slow link, nearly all batches of issued tokens were refused](bugs/slow-link-stops-issued-tokens-batches.md)
 - [A batch that had timed out failed the others of its block](bugs/timed-out-batch-fails-its-block.md)
 - [2,000 rollouts ended a pin early](bugs/many-rollouts-end-a-pin.md)
