@@ -1,5 +1,7 @@
 package reach.ops;
 
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
@@ -37,6 +39,9 @@ public final class CheckCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FOLDER", description = "The node's folder, such as D/nodes/n0.")
   private Path folder;
 
+  @ArgGroup(exclusive = false, heading = PodOptions.HEADING)
+  private @Nullable PodOptions pod;
+
   private boolean damaged;
 
   private interface Check {
@@ -45,7 +50,7 @@ public final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    NodeConfig config = NodeFile.load(folder);
+    NodeConfig config = pod == null ? NodeFile.load(folder) : pod.config(folder, PodOptions.ANY_INTERFACE);
     require(Files.isDirectory(config.data()), config.data() + " does not exist");
     PrintWriter out = spec.commandLine().getOut();
     try (var _ = FolderLock.share(config.data())) {

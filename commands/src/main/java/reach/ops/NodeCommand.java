@@ -14,7 +14,6 @@ import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.node.Node;
 import reach.node.NodeFile;
-import reach.ops.deploy.PodFolder;
 
 /// `reach node`.
 ///
@@ -33,26 +32,12 @@ public final class NodeCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FOLDER", description = "A folder made by `configure` or `up`.")
   private Path folder;
 
-  @ArgGroup(exclusive = false, heading = "In Kubernetes, where FOLDER is D/pods:%n")
+  @ArgGroup(exclusive = false, heading = PodOptions.HEADING)
   private @Nullable InPod pod;
 
-  private static final class InPod {
-    @Option(
-        names = "--pod",
-        paramLabel = "NAME",
-        required = true,
-        description = "The pod's name, which says which node this is.")
-    String name = "";
-
-    @Option(
-        names = "--volumes",
-        paramLabel = "FOLDER",
-        required = true,
-        description = "Where its volumes `data` and `members` are mounted.")
-    Path volumes = Path.of("");
-
+  private static final class InPod extends PodOptions {
     @Option(names = "--bind", paramLabel = "ADDRESS", description = "The interface to listen on.")
-    String bind = "0.0.0.0";
+    String bind = ANY_INTERFACE;
   }
 
   @Override
@@ -61,7 +46,7 @@ public final class NodeCommand implements Callable<Integer> {
     NodeConfig config =
         pod == null
             ? NodeFile.load(folder)
-            : new PodFolder(folder).configOf(pod.name, pod.volumes, pod.bind);
+            : pod.config(folder, pod.bind);
     if (config.self().has(Role.GATEWAY)) {
       int carriers = Math.max(GATEWAY_CARRIERS, Runtime.getRuntime().availableProcessors());
       System.getProperties()

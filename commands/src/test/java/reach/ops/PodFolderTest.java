@@ -54,6 +54,16 @@ class PodFolderTest {
   }
 
   @Test
+  void checkReadsAPodsVolumes() throws IOException {
+    configure(FIRST + "store-0.nodes.ads.svc log,shard\n", "--kubernetes").succeeded();
+    Files.createDirectory(temp.resolve("data"));
+
+    var check = Outcome.of("check", temp.resolve("prod/pods"), "--pod", "store-0", "--volumes", temp);
+
+    assertThat(check.succeeded()).contains("log: ok", "Found no damage").doesNotContain("catalog");
+  }
+
+  @Test
   void laterCertificatesLastAsLongAsTheReissuedOnes() throws IOException {
     String grown = FIRST + "store-0.nodes.ads.svc shard\n";
     configure(FIRST, "--kubernetes", "--reissue-days", "365").succeeded();
