@@ -158,7 +158,7 @@ public final class GroupRestore {
   }
 
   private Saved appendInTurn(BlockParts parts, ChangeRequest change, Deadline deadline) {
-    try (SendWindow.Permit permit = window.acquire(parts.bytes(), () -> false, deadline)) {
+    try (SendWindow.Permit permit = window.acquire(parts.bytes(), "", () -> false, deadline)) {
       Saved saved = blocks.append(parts, change, deadline);
       permit.savedIn(saved.snapshot());
       return saved;

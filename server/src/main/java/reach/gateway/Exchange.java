@@ -72,6 +72,7 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   private Consumer<Supplier<Deadline>> tokenCheck = _ -> {};
   private Runnable knownTokenCheck = () -> {};
   private volatile @Nullable Caller caller;
+  private String tokenName = "";
 
   /// Why the token no longer counted when a wait asked after the sender.
   private volatile @Nullable Refusal tokenRefusal;
@@ -117,6 +118,7 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
             right,
             this::statedDeadline,
             name -> upload.setAttribute(AccessLog.TOKEN, name));
+    tokenName = String.valueOf(upload.getAttribute(AccessLog.TOKEN));
     // A later check may outlast the answer, after which Jetty has recycled the request.
     tokenCheck = deadline -> caller = access.check(header, route, right, deadline, _ -> {});
     knownTokenCheck = () -> access.refuseIfKnownToHaveEnded(caller());
@@ -166,9 +168,9 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
     return header.substring(header.lastIndexOf(' ') + 1);
   }
 
-  /// The name of the token, once it has been checked.
+  /// The name of the token, once it has been checked. A query may ask after it was given up.
   String tokenName() {
-    return String.valueOf(upload.getAttribute(AccessLog.TOKEN));
+    return tokenName;
   }
 
   @Override

@@ -194,13 +194,13 @@ final class Ingest {
       return (isBulk ? bulk : live).acquireNow(bytes);
     }
     if (!isBulk) {
-      return live.acquire(bytes, exchange::senderHasGone, deadline);
+      return live.acquire(bytes, exchange.tokenName(), exchange::senderHasGone, deadline);
     }
     return bulk.tryAcquire(bytes)
         .orElseGet(
             () -> {
               exchange.moveTo(heldBatches);
-              return bulk.acquire(bytes, exchange::senderHasGone, deadline);
+              return bulk.acquire(bytes, exchange.tokenName(), exchange::senderHasGone, deadline);
             });
   }
 

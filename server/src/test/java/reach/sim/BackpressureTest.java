@@ -49,6 +49,19 @@ class BackpressureTest {
   }
 
   @Test
+  void aTokenDoesNotWaitBehindAllThatAnotherHasWaiting() {
+    play(
+        ONE_SPARE,
+        cluster -> {
+          try (var many = new Producer(cluster, Traffic.BULK, 24);
+              var lone = new Producer(cluster, many.window, "second", 1)) {
+            assertThat(lone.rateOver(20)).isGreaterThan(BATCHES_A_SECOND / 6);
+            assertThat(many.rateOver(10)).isGreaterThan(BATCHES_A_SECOND / 3);
+          }
+        });
+  }
+
+  @Test
   void theLiveFeedIsNotHeldBackBesideALoad() {
     play(
         ONE_SPARE,
@@ -168,6 +181,7 @@ class BackpressureTest {
     private final Cluster cluster;
     private final SimNode gateway;
     private final SendWindow window;
+    private final String token;
     private CompletableFuture<Void> lastAdmitted = CompletableFuture.completedFuture(null);
     private boolean closed;
     private int saved;
@@ -176,9 +190,14 @@ class BackpressureTest {
     int refused;
 
     Producer(Cluster cluster, Traffic traffic, int senders) {
+      this(cluster, new SendWindow(cluster.node("n0").manifest, traffic, Role.GATEWAY), "first", senders);
+    }
+
+    Producer(Cluster cluster, SendWindow window, String token, int senders) {
       this.cluster = cluster;
+      this.window = window;
+      this.token = token;
       gateway = cluster.node("n0");
-      window = new SendWindow(gateway.manifest, traffic, Role.GATEWAY);
       cluster.nodes.forEach(node -> node.applyTimePerByte = PER_BYTE);
       for (int sender = 0; sender < senders; sender++) {
         gateway.process.spawn(
@@ -198,7 +217,7 @@ class BackpressureTest {
         slice.putInt(number);
       }
       var deadline = gateway.process.after(Duration.ofSeconds(30));
-      try (var permit = window.acquire(NOMINAL_BYTES, () -> false, deadline)) {
+      try (var permit = window.acquire(NOMINAL_BYTES, token, () -> false, deadline)) {
         held = held.plus(permit.held());
         // Batches that really were so large would not all share one block.
         var before = lastAdmitted;

@@ -1,7 +1,8 @@
 package reach.manifest.client;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.PriorityQueue;
@@ -17,7 +18,8 @@ import reach.runtime.Signal;
 import reach.runtime.Timing;
 
 /// Flow control between one node's writers and the replicas. It limits the bytes that the node has
-/// sent and the replicas have yet to apply, to what they apply in a set time. Others wait in order.
+/// sent and the replicas have yet to apply, to what they apply in a set time. Others wait, and
+/// their tokens take turns.
 ///
 /// The replicas' rate is measured on this window's own batches: the bytes that were ahead of one,
 /// over the time that it took to be applied. So windows need not know of each other, and one with a
@@ -28,11 +30,15 @@ public final class SendWindow {
   private final Traffic traffic;
   private final Role senders;
   private final Signal changed = new Signal();
-  private final ArrayDeque<Permit> waiting = new ArrayDeque<>();
+
+  /// By round, and then by arrival. A token has at most one batch in a round.
+  private final List<Permit> waiting = new ArrayList<>();
+
   private final PriorityQueue<Permit> unapplied =
       new PriorityQueue<>(Comparator.comparingLong(permit -> permit.snapshot));
   private long outstandingBytes;
   private double bytesPerMilli;
+  private long admittedRound;
 
   /// A class of changes.
   public enum Traffic {
@@ -61,12 +67,10 @@ public final class SendWindow {
 
   /// Waits until a batch may be sent. It refuses as `OVERLOADED` while a third of the time is left,
   /// so that a batch that is admitted has time to be saved.
-  public Permit acquire(long bytes, BooleanSupplier senderHasGone, Deadline deadline) {
+  public Permit acquire(long bytes, String token, BooleanSupplier senderHasGone, Deadline deadline) {
     Deadline latest = deadline.atMost(deadline.remaining().dividedBy(3).multipliedBy(2));
     var permit = new Permit(bytes);
-    synchronized (this) {
-      waiting.add(permit);
-    }
+    enqueue(permit, token);
     long startNanos = manifest.scheduler().clock().nanos();
     try {
       while (true) {
@@ -107,6 +111,14 @@ public final class SendWindow {
     return waiting.size();
   }
 
+  private synchronized void enqueue(Permit permit, String token) {
+    long lastRound = waiting.stream().filter(other -> other.token.equals(token)).mapToLong(other -> other.round).reduce(admittedRound, Math::max);
+    permit.token = token;
+    permit.round = lastRound + 1;
+    waiting.add(permit);
+    waiting.sort(Comparator.comparingLong(each -> each.round));
+  }
+
   private synchronized boolean tryAdmit(Permit permit) {
     Optional<Bulletin.Applied> applied = manifest.applied();
     release(
@@ -120,6 +132,7 @@ public final class SendWindow {
         waiting.stream().takeWhile(other -> !other.equals(permit)).mapToLong(p -> p.bytes).sum();
     boolean fits = outstandingBytes + ahead <= limit;
     if (fits) {
+      admittedRound = Math.max(admittedRound, permit.round);
       waiting.remove(permit);
       admit(permit);
     }
@@ -158,6 +171,8 @@ public final class SendWindow {
   /// One batch's room in the window. Closing it gives the room back, unless the batch was saved.
   public final class Permit implements AutoCloseable {
     private final long bytes;
+    private String token = "";
+    private long round;
     private Duration held = Duration.ZERO;
 
     /// Its own, and those that were outstanding when it was admitted.
