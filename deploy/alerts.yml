@@ -26,6 +26,20 @@ groups:
         annotations:
           summary: A shard group has no replica that can answer, so plans are refused.
 
+      - alert: ReachAddsRefused
+        expr: max by (job) (reach_cluster_adds_refused and reach_catalog_silence_seconds < 20) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster refuses new pairs, and `reach status` says why.
+
+      - alert: ReachNodeCutOff
+        expr: reach_catalog_silence_seconds > 20 and on (job) min by (job) (reach_catalog_silence_seconds) <= 20
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A node does not hear from the catalog's leader, though others do.
+
       - alert: ReachCopiesMissing
         expr: >
           max by (job) (reach_cluster_missing_group_copies + reach_cluster_missing_block_copies

@@ -37,7 +37,7 @@ public final class StatusCommand implements Callable<Integer> {
       } else {
         StatusText.lines(status).forEach(out::println);
       }
-      return status.healthy() ? 0 : 1;
+      return status.healthy() && !status.awaitsRestore() ? 0 : 1;
     }
   }
 }

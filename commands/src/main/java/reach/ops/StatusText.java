@@ -42,8 +42,17 @@ final class StatusText {
     if (status.unservable() != null) {
       lines.add("New batches are refused, because " + status.unservable());
     }
-    lines.add(status.healthy() ? "Healthy." : "Not healthy: " + troubles(status) + ".");
+    lines.add(verdict(status));
     return lines;
+  }
+
+  private static String verdict(ClusterStatus status) {
+    if (!status.healthy()) {
+      return "Not healthy: " + troubles(status) + ".";
+    }
+    return status.awaitsRestore()
+        ? "Not serving: the restore is unfinished. If `reach restore` has stopped, run it again."
+        : "Healthy.";
   }
 
   /// Why a cluster is not healthy.

@@ -1,5 +1,6 @@
 package reach.control;
 
+import reach.manifest.Restore;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.Objects;
@@ -88,6 +89,10 @@ public final class NodeAgent implements AutoCloseable {
         "reach.cluster.lag",
         "Snapshots by which the slowest replica in the cluster is behind",
         Heartbeat.Totals::lag);
+    agent.export(
+        "reach.cluster.adds.refused",
+        "1 while the shard nodes are full, a batch could not be served, or a restore is unfinished",
+        _ -> agent.addsAreRefused() ? 1 : 0);
     return agent;
   }
 
@@ -95,6 +100,13 @@ public final class NodeAgent implements AutoCloseable {
   private int silentNodes(Heartbeat.Totals last) {
     int majority = host.voters().all().size() / 2 + 1;
     return manifest.hearsLeader() ? last.silentNodes() : Math.max(last.silentNodes(), majority);
+  }
+
+  private boolean addsAreRefused() {
+    Restore restore = manifest.layout().view().restore();
+    return manifest.full().isPresent()
+        || manifest.unservable().isPresent()
+        || (restore != null && !restore.whole());
   }
 
   private void export(String name, String help, ToDoubleFunction<Heartbeat.Totals> figure) {

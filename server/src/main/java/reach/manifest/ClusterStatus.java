@@ -34,6 +34,9 @@ public record ClusterStatus(
   /// The call that the catalog's leader answers with a status.
   public static final String METHOD = "control.status";
 
+  /// How the warning of an unfinished restore begins, in every release.
+  public static final String RESTORING = "The cluster is being restored";
+
   public ClusterStatus {
     // A 0.3.0 cluster sends none.
     warnings = Objects.requireNonNullElse(warnings, List.of());
@@ -54,6 +57,11 @@ public record ClusterStatus(
         unservable,
         Stream.concat(warnings.stream(), more.stream()).toList(),
         level);
+  }
+
+  /// Whether a restore has begun and not ended. The nodes may be healthy all the same.
+  public boolean awaitsRestore() {
+    return warnings.stream().anyMatch(warning -> warning.startsWith(RESTORING));
   }
 
   /// The level that an upgrade would move the cluster to.

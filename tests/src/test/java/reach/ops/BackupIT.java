@@ -89,7 +89,10 @@ class BackupIT extends WithModel {
       assertThat(answer.statusCode()).isEqualTo(503);
       assertThat(answer.body()).contains("is being restored");
     }
-    assertThat(launch("status").out()).contains("is being restored");
+    Outcome status = launch("status");
+    assertThat(status.out()).contains("is being restored").doesNotContain("Healthy");
+    assertThat(status.exit()).isEqualTo(1);
+    awaitAddsRefused(true);
   }
 
   private String largestObject() {

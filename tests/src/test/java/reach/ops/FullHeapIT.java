@@ -31,6 +31,7 @@ class FullHeapIT extends WithCluster {
     }
     assertThat(saved).isBetween(2_500_000 / BATCH, 3_500_000 / BATCH);
     assertThat(run("status").succeeded()).containsIgnoringCase(FULL);
+    awaitAddsRefused(true);
 
     down();
     up().succeeded();
@@ -48,6 +49,7 @@ class FullHeapIT extends WithCluster {
     start(0);
     int next = saved;
     await().atMost(WAIT).ignoreExceptions().until(() -> add(next));
+    awaitAddsRefused(false);
   }
 
   @Test

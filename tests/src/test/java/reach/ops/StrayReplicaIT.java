@@ -73,6 +73,7 @@ class StrayReplicaIT extends WithRollback {
       await().atMost(WAIT).until(() -> client.snapshot() > lost.snapshot());
       assertThatThrownBy(() -> client.reach(early(lost))).hasMessageContaining("no longer kept");
     }
+    awaitAddsRefused(true);
     assertThat(count("early", "other")).isEqualTo(4);
     assertThat(replicas(1)).containsAll(files);
 

@@ -126,6 +126,12 @@ abstract class WithCluster {
     }
   }
 
+  /// Waits until the first node's metrics say so.
+  void awaitAddsRefused(boolean refused) {
+    String line = "\nreach_cluster_adds_refused " + (refused ? 1 : 0);
+    await().atMost(WAIT).until(() -> get(0, "/metrics").body().contains(line));
+  }
+
   /// Waits until only the replicas hold the batches.
   void awaitStored() throws IOException {
     try (ReachClient client = client()) {

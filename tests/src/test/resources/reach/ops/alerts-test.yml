@@ -1,4 +1,4 @@
-# For promtool. Each case has a time when nothing may fire, and one when only its alert does.
+# For promtool. Each case has a time when its alert may not fire, and one when it does.
 rule_files: [../../../../../../deploy/alerts.yml]
 evaluation_interval: 30s
 tests:
@@ -10,7 +10,7 @@ tests:
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 9m
-        exp_samples: []
+        exp_samples: [{labels: '{alertname="ReachNodeCutOff"}', value: 1}]
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 12m
         exp_samples: [{labels: '{alertname="ReachQuorumLost"}', value: 1}]
@@ -24,10 +24,22 @@ tests:
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 9m
-        exp_samples: []
+        exp_samples: [{labels: '{alertname="ReachNodeCutOff"}', value: 1}]
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 12m
-        exp_samples: [{labels: '{alertname="ReachGroupUnavailable"}', value: 1}]
+        exp_samples: [{labels: '{alertname="ReachGroupUnavailable"}', value: 1}, {labels: '{alertname="ReachNodeCutOff"}', value: 1}]
+  - name: adds are refused for a moment, and later for long
+    interval: 30s
+    input_series:
+      - {series: 'reach_catalog_silence_seconds{job="r", instance="a"}', values: '0+0x40'}
+      - {series: 'reach_cluster_adds_refused{job="r", instance="a"}', values: '1+0x2 0+0x17 1+0x19'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples: [{labels: '{alertname="ReachAddsRefused"}', value: 1}]
   - name: a copy stays missing
     interval: 30s
     input_series:
