@@ -1,5 +1,7 @@
 package reach.manifest.client;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +40,8 @@ public final class SendWindow {
       new PriorityQueue<>(Comparator.comparingLong(permit -> permit.snapshot));
   private long outstandingBytes;
   private double bytesPerMilli;
-  private long admittedRound;
+  private long round;
+  private final Set<String> admittedInRound = new HashSet<>();
 
   /// A class of changes.
   public enum Traffic {
@@ -112,7 +115,7 @@ public final class SendWindow {
   }
 
   private synchronized void enqueue(Permit permit, String token) {
-    long lastRound = waiting.stream().filter(other -> other.token.equals(token)).mapToLong(other -> other.round).reduce(admittedRound, Math::max);
+    long lastRound = waiting.stream().filter(other -> other.token.equals(token)).mapToLong(other -> other.round).reduce(admittedInRound.contains(token) ? round : round - 1, Math::max);
     permit.token = token;
     permit.round = lastRound + 1;
     waiting.add(permit);
@@ -132,11 +135,19 @@ public final class SendWindow {
         waiting.stream().takeWhile(other -> !other.equals(permit)).mapToLong(p -> p.bytes).sum();
     boolean fits = outstandingBytes + ahead <= limit;
     if (fits) {
-      admittedRound = Math.max(admittedRound, permit.round);
+      endTurn(permit);
       waiting.remove(permit);
       admit(permit);
     }
     return fits;
+  }
+
+  private void endTurn(Permit permit) {
+    if (permit.round > round) {
+      round = permit.round;
+      admittedInRound.clear();
+    }
+    admittedInRound.add(permit.token);
   }
 
   private long leastBytes() {
