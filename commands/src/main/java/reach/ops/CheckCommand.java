@@ -1,7 +1,5 @@
 package reach.ops;
 
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
@@ -10,6 +8,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
@@ -50,7 +50,8 @@ public final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    NodeConfig config = pod == null ? NodeFile.load(folder) : pod.config(folder, PodOptions.ANY_INTERFACE);
+    NodeConfig config =
+        pod == null ? NodeFile.load(folder) : pod.config(folder, PodOptions.ANY_INTERFACE);
     require(Files.isDirectory(config.data()), config.data() + " does not exist");
     PrintWriter out = spec.commandLine().getOut();
     try (var _ = FolderLock.share(config.data())) {

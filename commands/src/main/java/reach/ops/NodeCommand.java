@@ -43,10 +43,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::halt);
-    NodeConfig config =
-        pod == null
-            ? NodeFile.load(folder)
-            : pod.config(folder, pod.bind);
+    NodeConfig config = pod == null ? NodeFile.load(folder) : pod.config(folder, pod.bind);
     if (config.self().has(Role.GATEWAY)) {
       int carriers = Math.max(GATEWAY_CARRIERS, Runtime.getRuntime().availableProcessors());
       System.getProperties()

@@ -58,7 +58,8 @@ class PodFolderTest {
     configure(FIRST + "store-0.nodes.ads.svc log,shard\n", "--kubernetes").succeeded();
     Files.createDirectory(temp.resolve("data"));
 
-    var check = Outcome.of("check", temp.resolve("prod/pods"), "--pod", "store-0", "--volumes", temp);
+    var check =
+        Outcome.of("check", temp.resolve("prod/pods"), "--pod", "store-0", "--volumes", temp);
 
     assertThat(check.succeeded()).contains("log: ok", "Found no damage").doesNotContain("catalog");
   }

@@ -1,6 +1,5 @@
 package reach.control;
 
-import reach.manifest.Restore;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.Objects;
@@ -11,6 +10,7 @@ import reach.base.Deadline;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.log.LogNode;
+import reach.manifest.Restore;
 import reach.manifest.client.BootNumber;
 import reach.manifest.client.LeaderRelay;
 import reach.manifest.client.ManifestClient;

@@ -130,8 +130,8 @@ final class Statuses {
         .filter(restore -> !restore.whole())
         .map(
             restore ->
-                "The cluster is being restored from %s, and refuses requests until that ends. Saved groups that are loaded: %d."
-                    .formatted(restore.backup(), restore.loadedCount()));
+                "%s from %s, and refuses requests until that ends. Saved groups that are loaded: %d."
+                    .formatted(ClusterStatus.RESTORING, restore.backup(), restore.loadedCount()));
   }
 
   private static List<String> idleShardNodes(Layout layout, List<ClusterStatus.Node> nodes) {

@@ -111,7 +111,8 @@ record RevertLoad(
             SliceFormat.write(new Change.Declare(load, segments)),
             backend.past().slices(question, exchange.deadline()));
     try (SendWindow.Permit permit =
-        window.acquire(parts.bytes(), exchange.tokenName(), exchange::senderHasGone, exchange.deadline())) {
+        window.acquire(
+            parts.bytes(), exchange.tokenName(), exchange::senderHasGone, exchange.deadline())) {
       Saved saved = append(parts, step.request);
       if (!saved.replayed()) {
         permit.savedIn(saved.snapshot());

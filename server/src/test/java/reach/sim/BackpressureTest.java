@@ -190,7 +190,11 @@ class BackpressureTest {
     int refused;
 
     Producer(Cluster cluster, Traffic traffic, int senders) {
-      this(cluster, new SendWindow(cluster.node("n0").manifest, traffic, Role.GATEWAY), "first", senders);
+      this(
+          cluster,
+          new SendWindow(cluster.node("n0").manifest, traffic, Role.GATEWAY),
+          "first",
+          senders);
     }
 
     Producer(Cluster cluster, SendWindow window, String token, int senders) {

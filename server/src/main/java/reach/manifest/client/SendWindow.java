@@ -1,13 +1,13 @@
 package reach.manifest.client;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import reach.base.Deadline;
@@ -70,7 +70,8 @@ public final class SendWindow {
 
   /// Waits until a batch may be sent. It refuses as `OVERLOADED` while a third of the time is left,
   /// so that a batch that is admitted has time to be saved.
-  public Permit acquire(long bytes, String token, BooleanSupplier senderHasGone, Deadline deadline) {
+  public Permit acquire(
+      long bytes, String token, BooleanSupplier senderHasGone, Deadline deadline) {
     Deadline latest = deadline.atMost(deadline.remaining().dividedBy(3).multipliedBy(2));
     var permit = new Permit(bytes);
     enqueue(permit, token);
@@ -115,7 +116,11 @@ public final class SendWindow {
   }
 
   private synchronized void enqueue(Permit permit, String token) {
-    long lastRound = waiting.stream().filter(other -> other.token.equals(token)).mapToLong(other -> other.round).reduce(admittedInRound.contains(token) ? round : round - 1, Math::max);
+    long lastRound =
+        waiting.stream()
+            .filter(other -> other.token.equals(token))
+            .mapToLong(other -> other.round)
+            .reduce(admittedInRound.contains(token) ? round : round - 1, Math::max);
     permit.token = token;
     permit.round = lastRound + 1;
     waiting.add(permit);
