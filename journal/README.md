@@ -380,6 +380,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [An old backup under an absent mount turned the guard off](bugs/old-backup-passes-for-an-absent-mount.md)
 - [A copy of a voter's folder gave the secrets of issued tokens](bugs/old-folder-gives-token-secrets.md)
 - [One token's large requests got other tokens' small ones refused](bugs/one-token-takes-a-class-of-memory.md)
+- [On slow shards, one token's batch timed out behind all of another's](bugs/held-batches-ignore-tokens.md)
 - [A test of an outage failed by chance](bugs/outage-test-matches-a-new-message.md)
 - [Overlapping bands make a race take a round for each pick](bugs/overlapping-bands-take-a-round-a-pick.md)
 - [A test of an oversized body failed by chance](bugs/oversized-body-test-races-a-timeout.md)
@@ -403,6 +404,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [An erasure in the wrong form found everyone when it was repeated](bugs/repeated-erasure-finds-everyone.md)
 - [Replicas that 0.7.0 had left different stayed so, and gateways kept wrong sizes](bugs/replicas-that-0.7.0-left-different.md)
 - [A node that kept restarting silenced `ReachQuorumLost`](bugs/restarts-silence-the-quorum-alert.md)
+- [Adds stopped with no alert, and a failed restore was called healthy](bugs/refused-adds-raise-no-alert.md)
+- [Pods whose certificate had expired could not be rolled](bugs/expired-pods-cannot-be-rolled.md)
+- [`check` could not read a pod's volumes](bugs/check-cannot-run-in-a-pod.md)
 - [A dead voter could not be replaced during a restore](bugs/restore-bars-a-change-of-voters.md)
 - [After a revert under a rule of expiry, pairs lost their days and replicas came to differ](bugs/reverted-pairs-lose-their-days.md)
 - [A revoked token's waiting requests were still carried out](bugs/revoked-tokens-requests-go-on.md)
