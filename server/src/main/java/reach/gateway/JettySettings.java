@@ -183,6 +183,12 @@ final class JettySettings {
     int status = response.getStatus();
     Object message = request.getAttribute(ErrorHandler.ERROR_MESSAGE);
     String detail = Objects.toString(status < 500 ? message : null, HttpStatus.getMessage(status));
+    if (detail.equals("Early EOF")) {
+      // The network may be at fault, and a final refusal would speak for the other copies too.
+      status = HttpStatus.SERVICE_UNAVAILABLE_503;
+      detail = "the request was cut off before its end; send it again";
+      response.setStatus(status);
+    }
     Reply reply = Problem.of(status, detail).toReply();
     reply.headers().forEach(response.getHeaders()::put);
     SECURITY_HEADERS.forEach(response.getHeaders()::put);

@@ -129,12 +129,15 @@ class BatchesTest extends WithGateway {
     server.assertNothingSaved();
   }
 
+  /// Jetty mostly closes such a connection before it can answer, so one attempt shows little.
   @Test
   void aRequestCutOffInItsHeadersGetsNoFinalRefusal() throws IOException {
-    try (Socket socket = server.raw("POST /v1/batches HTTP/1.1\r\nHost: x\r\nAuthoriz")) {
-      socket.shutdownOutput();
-      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-          .doesNotStartWith("HTTP/1.1 4");
+    for (int attempt = 0; attempt < 1_000; attempt++) {
+      try (Socket socket = server.raw("POST /v1/batches HTTP/1.1\r\nHost: x\r\nAuthoriz")) {
+        socket.shutdownOutput();
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+            .doesNotStartWith("HTTP/1.1 4");
+      }
     }
   }
 
