@@ -381,6 +381,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A copy of a voter's folder gave the secrets of issued tokens](bugs/old-folder-gives-token-secrets.md)
 - [One token's large requests got other tokens' small ones refused](bugs/one-token-takes-a-class-of-memory.md)
 - [On slow shards, one token's batch timed out behind all of another's](bugs/held-batches-ignore-tokens.md)
+- [A request that was cut off in its headers sometimes got 400](bugs/cut-headers-get-a-final-refusal.md)
 - [A test of an outage failed by chance](bugs/outage-test-matches-a-new-message.md)
 - [Overlapping bands make a race take a round for each pick](bugs/overlapping-bands-take-a-round-a-pick.md)
 - [A test of an oversized body failed by chance](bugs/oversized-body-test-races-a-timeout.md)
