@@ -28,6 +28,7 @@ DIGEST = re.compile("[0-9A-Fa-f-]{32,}")
 POLL_MESSAGES = 50_000
 OLDEST_SECONDS = 366 * 86_400  # Twice the longest rule of expiry. All older messages share one day.
 SIGN_SECONDS = 600  # How often it leaves signs of its messages in the cluster.
+SIGN_RETRY_SECONDS = 30
 BAD_MESSAGE = (ValueError, KeyError, TypeError, RecursionError)
 
 Change = collections.namedtuple("Change", "segment household op day")
@@ -93,7 +94,8 @@ class Group:
         self.name = f"{options.group}.{cluster}"
         self.consumer = self.connect(self.name)
         self.topic_id = None
-        self.feed = sign_of([options.group, self.topic])
+        self.kafkas_feed, self.messages_feed = sign_of(["kafkas", self.name]), sign_of(["messages", self.name])
+        self.unsigned = None  # The messages to leave signs of, or None if no sign is to be left.
         self.signs_due = 0
 
     def connect(self, name, more=None):
@@ -114,18 +116,25 @@ class Group:
         brokers = self.consumer.list_topics(self.topic, timeout=60).brokers.values()
         given = self.options.brokers.replace(",", " ").split()
         advertised = sorted(f"{each.host}:{each.port}" for each in brokers)
-        return [sign_of(name) for name in (self.topic_id, *given[:10], *advertised[:10])]
+        return [sign_of([name, self.topic]) for name in (self.topic_id, *given[:10], *advertised[:10])]
 
-    def leave_signs(self, messages):
+    def leave_signs(self):
+        if self.unsigned is None or time.monotonic() < self.signs_due:
+            return
         try:
-            self.reach.leave_signs(self.feed, [*(sign_of(each.value()) for each in messages), *self.signs_of_kafka()])
+            self.reach.leave_signs(self.kafkas_feed, self.signs_of_kafka())
+            if self.unsigned:
+                self.reach.leave_signs(self.messages_feed, [sign_of(each.value()) for each in self.unsigned])
+                self.signs_due = time.monotonic() + SIGN_SECONDS
+            self.unsigned = None
         except Refused as refusal:
             log(f"if Kafka drops the group's offsets, it may start again from the first message: {refusal}")
+            self.signs_due = time.monotonic() + SIGN_RETRY_SECONDS
 
     def note_read(self, messages):
-        if messages and time.monotonic() >= self.signs_due:
-            self.leave_signs([messages[0], messages[-1]])
-            self.signs_due = time.monotonic() + SIGN_SECONDS
+        if messages:
+            self.unsigned = [messages[0], messages[-1]]
+            self.leave_signs()
 
     def has_any(self, signs, lows):
         """Whether the topic has a message with one of these signs."""
@@ -208,17 +217,17 @@ class Group:
         if self.options.accept:
             stop(f"there is nothing for --accept {self.options.accept} to do. Start without it.")
         if any(offsets.values()):
-            self.leave_signs([])
+            self.unsigned = []
         return len(lows)
 
     def begin(self, lows):
-        signs = set(self.reach.signs(self.feed))
-        if signs.intersection(self.signs_of_kafka()):
+        if set(self.reach.signs(self.kafkas_feed)).intersection(self.signs_of_kafka()):
             if self.committed(self.name):
                 return  # Another consumer has begun meanwhile.
             cause = "Kafka has dropped the group's offsets: the topic was made again, or nobody read it for a week"
             self.accept("reset", lows, cause)
-        if signs and self.has_any(signs, lows):
+        signs = set(self.reach.signs(self.messages_feed))
+        if signs and not self.has_members(self.name) and self.has_any(signs, lows):
             cause = "this topic has messages that were read in another Kafka, as a mirror does, and no offsets for the group"
             self.accept("reset", lows, f"{cause} {self.name}. Set them, or else it must read them all again")
         # A member that reads this topic has committed before it joined.
@@ -370,6 +379,7 @@ class Copier:
             self.backlog.catch_up()  # This may take longer than Kafka lets a member stay away.
         self.group.consumer.subscribe([self.group.topic], on_assign=self.take_over)
         while True:
+            self.group.leave_signs()
             messages = self.group.consumer.consume(num_messages=POLL_MESSAGES, timeout=1)
             # These checks come after the poll, since a producer may learn of a change first.
             if self.group.read_topic_id() != self.group.topic_id:

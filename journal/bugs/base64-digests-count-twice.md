@@ -10,6 +10,8 @@
 
 **Failed try.** At first any Base64 beside any hexadecimal digest was refused. That stopped sound feeds of 0.7.0, such as UID2 beside hashed addresses, unless an operator acted before the upgrade.
 
+The second try took an erased ID for a stored one, which only shards of level 8 can tell apart, and a gateway never learned of another's first Base64. It now reads the settings every 30 s.
+
 **Cost.** In a cluster with both kinds of feed, their batches wait for the shards, until `reach digests --length 44 --case lower`. After 3 s they pass, so that a group that is down stops no feed.
 
 **Tests.** `DigestCaseTest.digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed`, its reverse, and `feedsInTheTwoFormsNeedNoSettingUntilTheyShareAHousehold`.

@@ -10,6 +10,10 @@
 
 **Options that lost.** Stopping wherever the cluster knows the topic's segments would stop every first start after an initial load. A marker among the segments' names would need no new format, but a team's token may not name one. Times alone cannot tell a mirror from a second region's backlog.
 
+**Failed try.** At first one feed was named by the group's first part and the topic. A second test found that it outlived an accepted loss, and so refused `--go-on-from`, that it missed a renamed mirror, and that messages' signs displaced a Kafka's. There are now two feeds, named by the whole group.
+
+**Still open.** A token with other prefixes has other feeds. `TeamTokensTest.aFeedKeepsItsSignsWhenItsTokenIsWidened` is expected to fail.
+
 **Cost.** An entry in the catalog's log every ten minutes. A second Kafka's topic is read once more at its first start, and needs `--accept reset` if it happens to hold a sampled message. A mirror that has none of the sampled messages still passes for a new topic.
 
 **Tests.** `KafkaConsumerIT.aConsumerThatHasLostItsFolderAndItsOffsetsUndoesNoDeletion` and `aMirrorIsNotReadFromItsStartButFromOffsetsThatAreSet`, and `FeedSignsTest`.

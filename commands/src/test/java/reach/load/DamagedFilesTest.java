@@ -241,4 +241,10 @@ class DamagedFilesTest {
   void parquetWithRowsThatAreNoAddsIsRefused(String rows) throws Exception {
     assertThat(Loaded.file(parquet("SELECT * FROM (VALUES " + rows)).refusal()).contains("pass --");
   }
+
+  @Test
+  void aFractionInAnotherColumnIsNoId() throws Exception {
+    Path file = parquet("SELECT 'a' AS segment, 'h1' AS household, 1.50 AS indicator");
+    assertThat(Loaded.file(file).saved()).containsExactly("a>h1");
+  }
 }

@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -47,6 +48,7 @@ import reach.manifest.LoadContents;
 import reach.manifest.client.SendWindow;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
+import reach.wire.FormatLevel;
 
 /// Serves `POST /v1/batches`.
 final class Ingest {
@@ -65,6 +67,7 @@ final class Ingest {
           .toArray(String[]::new);
 
   private static final int UNREAD = -1;
+  private static final Duration SETTINGS_TIME = Duration.ofSeconds(30);
   private static final Duration LOOKING_TIME = Duration.ofSeconds(3);
 
   /// What curl and Python's urllib call a body that their user has not labelled.
@@ -97,6 +100,9 @@ final class Ingest {
 
   /// As last read. The catalog refuses a batch that was folded by outdated ones.
   private volatile DigestSettings digestSettings = DigestSettings.NEW;
+
+  /// Nothing else tells a gateway that another has begun to add digests in Base64.
+  private volatile Deadline settingsDue = Deadline.after(SETTINGS_TIME);
 
   record Receipt(long snapshot, int pairs, long expired) {}
 
@@ -266,7 +272,9 @@ final class Ingest {
         };
     var digests =
         new DigestFolder(
-            rules == null, digestSettings, () -> turn.aside(() -> readDigestSettings(exchange)));
+            rules == null,
+            settingsDue.passed() ? DigestSettings.NEW : digestSettings,
+            () -> turn.aside(() -> readDigestSettings(exchange)));
     try (var batch =
         new Batch(
             backend.dictionary(), scratch, expectedRows, turn::charge, checkOpColumn, digests)) {
@@ -305,9 +313,18 @@ final class Ingest {
   /// Batches are taken while a group has no replica, so a guard against a mistake must not stop
   /// them. Every later batch of that feed is looked at too.
   private Set<Household> knownIfAnswered(List<Household> households, Deadline deadline) {
+    // The shards of 0.7.0 cannot tell the erased from those with pairs.
+    if (FormatLevel.current() < FormatLevel.SECOND) {
+      return Set.of();
+    }
     Deadline soon = deadline.atMost(LOOKING_TIME);
     try {
-      return backend.queries().known(households, backend.manifest().head(soon).snapshot(), soon);
+      long snapshot = backend.manifest().head(soon).snapshot();
+      var known = new HashSet<>(backend.queries().known(households, snapshot, soon));
+      if (!known.isEmpty()) {
+        known.removeAll(backend.queries().erased(List.copyOf(known), snapshot, soon));
+      }
+      return known;
     } catch (Refusal _) {
       return Set.of();
     }
@@ -341,6 +358,7 @@ final class Ingest {
   private DigestSettings readDigestSettings(Exchange exchange) {
     DigestSettings read = backend.manifest().digests(exchange.deadline());
     digestSettings = read;
+    settingsDue = Deadline.after(SETTINGS_TIME);
     return read;
   }
 

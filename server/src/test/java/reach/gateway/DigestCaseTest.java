@@ -92,6 +92,7 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed() {
+    FormatLevel.learn(FormatLevel.SECOND);
     json(add("", DIGEST), 200);
     server.knownAt = _ -> Set.of(Household.of(DIGEST));
     assertThat(problem(add("", BASE64), 400)).contains("Base64", "reach digests");
@@ -102,6 +103,7 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void hexadecimalDigestsGoBesideOnesInBase64OnlyOnceTheyAreAllowed() {
+    FormatLevel.learn(FormatLevel.SECOND);
     problem(add("", BASE64, DIGEST), 400);
     json(add("", BASE64, DEVICE), 200);
     server.knownAt = _ -> Set.of(Household.of(BASE64));
@@ -118,6 +120,8 @@ class DigestCaseTest extends WithGateway {
     json(add("", "ab".repeat(32)), 200);
     json(add("", BASE64), 200);
     assertThat(problem(add("", upper(DIGEST)), 400)).contains("count twice");
+    server.erasedAt = _ -> Stream.of(Household.of(BASE64));
+    json(add("", DIGEST), 200);
 
     server.knownAt =
         _ -> {

@@ -17,6 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Deadline;
 import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Shape;
@@ -185,6 +186,14 @@ class TeamTokensTest extends WithGateway {
     json(call("POST /v1/feeds/f", token, "{'signs':['a']}"), 200);
     assertThat(json(call("GET /v1/feeds/f", team("producer"), ""), 200).get("signs")).hasSize(1);
     assertThat(json(server.get("/v1/feeds/f"), 200).get("signs")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("feeds are kept apart by their tokens' exact prefixes")
+  void aFeedKeepsItsSignsWhenItsTokenIsWidened() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    json(call("POST /v1/feeds/f", team("producer"), "{'signs':['a']}"), 200);
+    assertThat(json(server.get("/v1/feeds/f"), 200).get("signs")).hasSize(1);
   }
 
   @Test

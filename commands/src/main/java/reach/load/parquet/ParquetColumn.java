@@ -1,6 +1,7 @@
 package reach.load.parquet;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -64,7 +65,8 @@ final class ParquetColumn {
     ParquetType.Spelling text =
         element.type == Type.BOOLEAN
             ? reader -> Boolean.toString(reader.getBoolean())
-            : ParquetType.spelling(leaf.name(), element, /* verbatim= */ true);
+            : ParquetType.spelling(
+                leaf.name(), element, /* verbatim= */ true, BigDecimal::toPlainString);
     return new ParquetColumn(file, leaf.name(), leaf, text, false, memory);
   }
 

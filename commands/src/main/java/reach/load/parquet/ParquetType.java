@@ -62,6 +62,12 @@ enum ParquetType {
   /// @param name the column's, for messages
   /// @param verbatim whether a binary value with control characters is text
   static Spelling spelling(String name, SchemaElement leaf, boolean verbatim) {
+    return spelling(name, leaf, verbatim, number -> whole(name, number));
+  }
+
+  /// @param ofDecimal spells one that has a scale, and no zeros at its end
+  static Spelling spelling(
+      String name, SchemaElement leaf, boolean verbatim, Function<BigDecimal, String> ofDecimal) {
     return switch (of(leaf)) {
       case BARE ->
           spelling(name, leaf.type, true, bytes -> verbatim ? text(bytes) : binary(name, bytes));
@@ -72,7 +78,12 @@ enum ParquetType {
         Spelling unscaled = spelling(name, leaf.type, true, bytes -> new BigInteger(bytes) + "");
         boolean logical = leaf.isSetLogicalType() && leaf.logicalType.isSetDECIMAL();
         int scale = logical ? leaf.logicalType.getDECIMAL().scale : leaf.scale;
-        yield scale == 0 ? unscaled : reader -> whole(name, unscaled.of(reader), scale);
+        yield scale == 0
+            ? unscaled
+            : reader ->
+                ofDecimal.apply(
+                    new BigDecimal(new BigInteger(unscaled.of(reader)), scale)
+                        .stripTrailingZeros());
       }
       case OTHER ->
           throw BadInput.notIds(
@@ -119,8 +130,7 @@ enum ParquetType {
     return text;
   }
 
-  private static String whole(String name, String unscaled, int scale) {
-    BigDecimal number = new BigDecimal(new BigInteger(unscaled), scale).stripTrailingZeros();
+  private static String whole(String name, BigDecimal number) {
     if (number.scale() > 0) {
       throw BadInput.notIds(name, "the fraction " + number);
     }

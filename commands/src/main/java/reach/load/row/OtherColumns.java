@@ -54,13 +54,14 @@ public final class OtherColumns {
       REMOVED + "|remov(e|al)|delet(e|ion)|exit|expire|inactive|unsubscribe|opt ?out|ended|revoke";
 
   private static final String SUBJECT =
-      "audience|segment|list|user|member(ship)?|subscription|email|row|record|soft|hard|pending";
+      "audience|segment|list|user|member(ship)?|subscription|email|row|record|soft|hard|pending"
+          + "|gdpr|ccpa|op|household|sms";
 
   /// Matches a value's words. They may say what was left or why, as `Audience Exited` does, while
   /// `Expired Warranty` and `Hair Removal` name things.
   private static final Pattern REMOVING_VALUE =
       Pattern.compile(
-          "del|drop(ped)?|(((%s) ){0,2}(%s)|((?!(no[tn]?|never) )\\w+ ){1,2}(%s|delete|remove|opt ?out))"
+          "del|drop(ped)?|(((%s) ){0,2}(%s)|((?!(no[tn]?|never) )\\w+ ){1,2}(%s))"
                   .formatted(SUBJECT, REMOVAL, REMOVED)
               + "( (from|by|of|audience|segment|list)\\b.*)?");
 

@@ -72,7 +72,9 @@ final class SegmentSheet {
                   .formatted(BadInput.quote(cell)));
         }
       }
-      if (cells.stream().anyMatch(RateCard::namesDetail)
+      String id = cells.get(Math.min(segment(), cells.size() - 1));
+      if ((Schema.namesOneSegment(id) || RateCard.namesDetail(id))
+          && cells.stream().anyMatch(RateCard::namesDetail)
           && cells.stream().anyMatch(Schema::namesOneSegment)) {
         throw new BadInput(
             BadInput.quote(cells)
@@ -135,6 +137,11 @@ final class SegmentSheet {
         && one.getFieldCount() == other.getFieldCount()
         && !one.getFields().equals(other.getFields())
         && one.getFieldCount() > 1
+        && IntStream.range(0, one.getFieldCount())
+            .anyMatch(
+                at ->
+                    Schema.namesOneSegment(one.getField(at))
+                        && Schema.namesOneSegment(other.getField(at)))
         && one.getFields().stream().noneMatch(RateCard::namesDetail);
   }
 

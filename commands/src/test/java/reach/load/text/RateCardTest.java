@@ -50,6 +50,7 @@ class RateCardTest {
         "segment, name, cpm~a, Autos, 2.8~segment, name, cpm~",
         "segment,name,cpm~a,Autos,2.8000~",
         "segment,name,cpm~a,Autos,$2.80~",
+        "segment,name,type,model,cpm~a,Autos,Segment,CPM,2.8~",
         "segment,name,CPM (USD)~a,Autos,$2.80~",
         "segment,name,cpm~a,Autos,.28E1~",
         "segment,name,cpm~a,Autos,2.7999999999999998~"
