@@ -16,12 +16,18 @@ public final class Best {
   }
 
   public void offer(int value) {
-    if (worstFirst.size() < count) {
-      worstFirst.enqueue(value);
-    } else if (count > 0 && order.compare(value, worstFirst.firstInt()) < 0) {
-      worstFirst.dequeueInt();
+    if (wants(value)) {
+      if (worstFirst.size() == count) {
+        worstFirst.dequeueInt();
+      }
       worstFirst.enqueue(value);
     }
+  }
+
+  /// Whether it would keep a value. If not, it will never keep that one or a later one.
+  public boolean wants(int value) {
+    return worstFirst.size() < count
+        || (count > 0 && order.compare(value, worstFirst.firstInt()) < 0);
   }
 
   /// Removes them, and returns them in order.

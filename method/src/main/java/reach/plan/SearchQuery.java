@@ -30,7 +30,7 @@ public final class SearchQuery implements Query<SegmentList> {
     filter =
         new SegmentFilter(prefixes, prefixes.isEmpty() ? "" : request.words(), this.names, words);
     matchesAll = prefixes.contains("") && request.words().isEmpty();
-    byName = new NameOrder(names, work);
+    byName = new NameOrder(this.names, work);
   }
 
   @Override

@@ -5,6 +5,8 @@ import static reach.names.NameText.CHUNK_BITS;
 
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.roaringbitmap.BitmapContainer;
+import org.roaringbitmap.Container;
 
 /// The numbers of one full chunk, sorted by name. Immutable.
 final class ChunkOrder {
@@ -19,20 +21,29 @@ final class ChunkOrder {
 
   private final NameText text;
   private final int first;
-  private final char[] order = new char[CHUNK];
+  private final char[] order;
 
-  ChunkOrder(NameText text, int chunk) {
+  /// @param order what [#sort(NameText, int)] gives
+  ChunkOrder(NameText text, int chunk, char[] order) {
     this.text = text;
+    this.order = order;
     first = chunk * CHUNK;
+  }
+
+  /// For each rank, the name's place in the chunk.
+  static char[] sort(NameText text, int chunk) {
+    int first = chunk * CHUNK;
     long[] keys = new long[CHUNK];
     Arrays.setAll(keys, index -> index);
     // Each read checks the name, and the sort needs it once for every few bytes that it shares.
     byte[][] names = new byte[CHUNK][];
     Arrays.setAll(names, index -> text.bytes(first + index));
     sort(names, keys, 0, CHUNK, 0);
+    char[] order = new char[CHUNK];
     for (int rank = 0; rank < CHUNK; rank++) {
       order[rank] = (char) keys[rank];
     }
+    return order;
   }
 
   /// Visits each name that has one of the prefixes. Each search starts where the last ended.
@@ -48,10 +59,10 @@ final class ChunkOrder {
     }
   }
 
-  /// Visits the names that follow one, in order, for as long as the visitor returns true.
-  void visitAfter(byte[] after, IntPredicate visitor) {
+  /// Visits the members that follow a name, in order, for as long as the visitor returns true.
+  void visitAfter(Container members, byte[] after, IntPredicate visitor) {
     int rank = 0;
-    for (int high = CHUNK; rank < high; ) {
+    for (int high = after.length == 0 ? 0 : CHUNK; rank < high; ) {
       int middle = (rank + high) >>> 1;
       if (Arrays.compareUnsigned(name(middle), after) <= 0) {
         rank = middle + 1;
@@ -59,7 +70,8 @@ final class ChunkOrder {
         high = middle;
       }
     }
-    while (rank < CHUNK && visitor.test(first + order[rank])) {
+    BitmapContainer bits = members.toBitmapContainer();
+    while (rank < CHUNK && (!bits.contains(order[rank]) || visitor.test(first + order[rank]))) {
       rank++;
     }
   }

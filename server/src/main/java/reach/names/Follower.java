@@ -30,10 +30,10 @@ final class Follower {
   private volatile String trouble = "";
   private volatile boolean stopped;
 
-  Follower(Catalog catalog, NameTable table) {
+  Follower(Catalog catalog, NameTable table, long expectedNames) {
     this.catalog = catalog;
     this.table = table;
-    thread = Thread.ofPlatform().name("name-log").daemon().unstarted(this::run);
+    thread = Thread.ofPlatform().name("name-log").daemon().unstarted(() -> run(expectedNames));
   }
 
   void start() {
@@ -68,7 +68,8 @@ final class Follower {
     thread.join();
   }
 
-  private void run() {
+  private void run(long expectedNames) {
+    table.expect(expectedNames);
     while (!stopped) {
       try {
         // The pause counts from the start of the read, so a long poll is followed by the next at
@@ -102,7 +103,7 @@ final class Follower {
   /// Sorting only speeds up prefix searches, so it takes the time in which nobody waits.
   private void sort() {
     Deadline end = Deadline.after(Timing.CHECK_PERIOD);
-    while (wanted <= applied && !stopped && !end.passed() && table.sortChunk()) {}
+    while (wanted <= applied && !stopped && !end.passed() && (table.keepOrder() || table.sortChunk())) {}
   }
 
   private void advance(long length) {

@@ -9,7 +9,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntPredicate;
 import org.roaringbitmap.BitmapContainer;
@@ -29,6 +31,8 @@ final class PrefixIndex {
   private static final int FEW_MEMBERS = 256;
 
   private final NameText text;
+  private final OrderCache cache;
+  private final Queue<Runnable> toKeep = new ConcurrentLinkedQueue<>();
   private final List<ChunkOrder> sorted = new CopyOnWriteArrayList<>();
   private final Cache<List<String>, Matches> recent =
       Caffeine.newBuilder()
@@ -48,13 +52,44 @@ final class PrefixIndex {
   /// The matches among the first `through` names.
   private record Matches(RoaringBitmap numbers, int through) {}
 
-  PrefixIndex(NameText text) {
+  PrefixIndex(NameText text, OrderCache cache) {
     this.text = text;
+    this.cache = cache;
   }
 
   /// Sorts the next full chunk, and says whether there was one.
   synchronized boolean sortChunk() {
-    return sorted.size() < text.size() / CHUNK && sorted.add(new ChunkOrder(text, sorted.size()));
+    int chunk = sorted.size();
+    if (chunk >= text.size() / CHUNK) {
+      return false;
+    }
+    long digest = text.digest(chunk);
+    char[] order = cache.find(chunk, digest).orElseGet(() -> sortAnew(chunk, digest));
+    return sorted.add(new ChunkOrder(text, chunk, order));
+  }
+
+  private char[] sortAnew(int chunk, long digest) {
+    char[] order = ChunkOrder.sort(text, chunk);
+    toKeep.add(() -> cache.keep(chunk, digest, order));
+    return order;
+  }
+
+  /// Gives the cache one new order, and says whether there was one. A query that sorts leaves this
+  /// to another thread, since a write may wait for the disk.
+  boolean keepOrder() {
+    Runnable next = toKeep.poll();
+    if (next != null) {
+      next.run();
+    }
+    return next != null;
+  }
+
+  /// After a start no chunk is sorted. Searches share that work, where each would scan alone.
+  private ChunkOrder orderOf(int fullChunk, Runnable checkpoint) {
+    while (fullChunk >= sorted.size() && sortChunk()) {
+      checkpoint.run();
+    }
+    return sorted.get(fullChunk);
   }
 
   RoaringBitmap find(List<String> prefixes, Runnable checkpoint) {
@@ -111,10 +146,8 @@ final class PrefixIndex {
     for (var each = segments.getContainerPointer(); each.getContainer() != null; each.advance()) {
       checkpoint.run();
       Container members = each.getContainer();
-      if (each.key() < sorted.size() && members.getCardinality() > FEW_MEMBERS) {
-        sorted
-            .get(each.key())
-            .visitAfter(after, number -> !members.contains((char) number) || taker.test(number));
+      if (each.key() < text.size() / CHUNK && members.getCardinality() > FEW_MEMBERS) {
+        orderOf(each.key(), checkpoint).visitAfter(members, after, taker);
       } else {
         members.forEach(
             each.key(),
@@ -188,9 +221,8 @@ final class PrefixIndex {
     /// Visits a chunk's matches, and perhaps some of them that are outside the pass.
     void visit(int chunk, ChunkOrder.Visitor visitor) {
       if (chunk < to / CHUNK && prefixes.size() <= MAX_SEARCHED_PREFIXES) {
-        // After a start no chunk is sorted. Searches share that work, where each would scan alone.
-        while (chunk >= sorted.size() && sortChunk()) {}
-        sorted.get(chunk).match(prefixes, visitor);
+        // The caller has a checkpoint for each chunk.
+        orderOf(chunk, () -> {}).match(prefixes, visitor);
         return;
       }
       int end = Math.min(to, (chunk + 1) * CHUNK);

@@ -7,6 +7,7 @@ import java.util.AbstractList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import org.apache.commons.io.file.PathUtils;
 import reach.plan.Names;
 
 /// Times a dictionary over a catalog in memory. Its one argument is the number of names.
@@ -38,7 +39,7 @@ final class DictionaryBenchmark {
         timeLookups(dictionary, new Random(round));
       }
     }
-    Files.delete(dir);
+    PathUtils.deleteDirectory(dir);
     NameTable sorted =
         FixedNames.table(
             new AbstractList<>() {
