@@ -2,6 +2,7 @@ package reach.names;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
@@ -12,6 +13,7 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.Catalog;
+import reach.rpc.Refusals;
 import reach.runtime.Timing;
 
 /// The one thread that replays the name log into a table. It never skips an entry: one that cannot
@@ -92,12 +94,26 @@ final class Follower {
   }
 
   private boolean replay() {
-    List<byte[]> entries = catalog.readNames(applied, Deadline.after(Timing.LONG_TIMEOUT));
-    for (byte[] entry : entries) {
-      table.addAll(NameEntry.decode(entry));
-      advance(applied + 1);
+    List<byte[]> entries = read(applied);
+    boolean found = !entries.isEmpty();
+    while (!entries.isEmpty() && !stopped) {
+      // While more are awaited, the next entries travel as these are added.
+      long end = applied + entries.size();
+      CompletableFuture<List<byte[]>> next =
+          end < wanted
+              ? CompletableFuture.supplyAsync(() -> read(end), Thread::startVirtualThread)
+              : CompletableFuture.completedFuture(List.of());
+      for (byte[] entry : entries) {
+        table.addAll(NameEntry.decode(entry));
+        advance(applied + 1);
+      }
+      entries = Refusals.await(next);
     }
-    return !entries.isEmpty();
+    return found;
+  }
+
+  private List<byte[]> read(long from) {
+    return catalog.readNames(from, Deadline.after(Timing.LONG_TIMEOUT));
   }
 
   /// Sorting only speeds up prefix searches, so it takes the time in which nobody waits.
