@@ -4,9 +4,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
@@ -18,6 +20,9 @@ import reach.runtime.Timing;
 
 /// The one thread that replays the name log into a table. It never skips an entry: one that cannot
 /// be read is tried again, and those who wait for it are told why.
+///
+/// Names that an earlier process kept are used only if the entries that they came from are the
+/// first of this log. Those are read and hashed, but not unpacked.
 final class Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
   private static final Duration LAG_PAUSE = Duration.ofMillis(1);
@@ -31,15 +36,37 @@ final class Follower {
   private volatile long wanted;
   private volatile String trouble = "";
   private volatile boolean stopped;
+  private volatile Mark reached = Mark.START;
+  private final AtomicLong replayed = new AtomicLong();
 
-  Follower(Catalog catalog, NameTable table, long expectedNames) {
+  // Only the thread uses the rest.
+  private long entriesRead;
+  private long chain;
+
+  /// The kept names, until they are passed over.
+  private Mark kept = Mark.START;
+
+  /// With fewer entries read than this, the table may hold names of later ones.
+  private long takenEntries;
+
+  /// @param prepare runs first, and says what the table's files already hold
+  Follower(Catalog catalog, NameTable table, Supplier<Mark> prepare) {
     this.catalog = catalog;
     this.table = table;
-    thread = Thread.ofPlatform().name("name-log").daemon().unstarted(() -> run(expectedNames));
+    thread = Thread.ofPlatform().name("name-log").daemon().unstarted(() -> run(prepare));
   }
 
   void start() {
     thread.start();
+  }
+
+  /// A recent state of the table.
+  Mark reached() {
+    return reached;
+  }
+
+  long replayed() {
+    return replayed.get();
   }
 
   /// Waits until the table holds the first `length` entries.
@@ -70,8 +97,8 @@ final class Follower {
     thread.join();
   }
 
-  private void run(long expectedNames) {
-    table.expect(expectedNames);
+  private void run(Supplier<Mark> prepare) {
+    kept = prepare.get();
     while (!stopped) {
       try {
         // The pause counts from the start of the read, so a long poll is followed by the next at
@@ -94,22 +121,64 @@ final class Follower {
   }
 
   private boolean replay() {
-    List<byte[]> entries = read(applied);
+    if (entriesRead < kept.entries()
+        && catalog.nameLogLength(Deadline.after(Timing.STEP_TIMEOUT)) < kept.entries()) {
+      startOver();
+    }
+    List<byte[]> entries = read(entriesRead);
     boolean found = !entries.isEmpty();
     while (!entries.isEmpty() && !stopped) {
       // While more are awaited, the next entries travel as these are added.
-      long end = applied + entries.size();
+      long end = entriesRead + entries.size();
       CompletableFuture<List<byte[]>> next =
           end < wanted
               ? CompletableFuture.supplyAsync(() -> read(end), Thread::startVirtualThread)
               : CompletableFuture.completedFuture(List.of());
       for (byte[] entry : entries) {
-        table.addAll(NameEntry.decode(entry));
-        advance(applied + 1);
+        if (!take(entry)) {
+          startOver();
+          return true;
+        }
       }
       entries = Refusals.await(next);
     }
     return found;
+  }
+
+  /// Takes the next entry. Returns false if that shows that the kept names will not do.
+  private boolean take(byte[] entry) {
+    if (entriesRead >= kept.entries()) {
+      table.addAll(NameEntry.decode(entry));
+      replayed.incrementAndGet();
+    }
+    chain = Mark.link(chain, entry);
+    entriesRead++;
+    if (entriesRead == kept.entries() && !adopt()) {
+      return false;
+    }
+    if (entriesRead >= Math.max(kept.entries(), takenEntries)) {
+      reached = new Mark(entriesRead, chain, table.size(), table.textBytes());
+      advance(entriesRead);
+    }
+    return true;
+  }
+
+  private boolean adopt() {
+    if (chain != kept.chain()) {
+      return false;
+    }
+    takenEntries = kept.entries();
+    table.adopt(kept.names());
+    LOG.info("took {} segment names from the disk", table.size());
+    return table.size() == kept.names();
+  }
+
+  /// Replay skips any names that were taken before a damaged one.
+  private void startOver() {
+    LOG.info("passing over the kept names, which differ from the catalog's");
+    kept = Mark.START;
+    entriesRead = kept.entries();
+    chain = kept.chain();
   }
 
   private List<byte[]> read(long from) {

@@ -9,4 +9,7 @@ interface Region {
 
   /// Makes the first `bytes` safe to use, or refuses.
   default void reserve(long bytes) {}
+
+  /// Notes that the first `bytes` were there from the start, and must stay as they are.
+  default void adopt(long bytes) {}
 }

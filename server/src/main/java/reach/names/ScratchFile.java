@@ -1,12 +1,16 @@
 package reach.names;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.zip.CRC32C;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.io.MemoryAdvice;
@@ -18,18 +22,49 @@ final class ScratchFile implements Region {
   /// Linux caches a write of this size as one huge page.
   private static final byte[] ZEROS = new byte[MemoryAdvice.HUGE_PAGE_BYTES];
 
+  private static final int READ_BYTES = 256 << 10;
+
   private final RandomAccessFile file;
   private final MemorySegment memory;
   private long reserved;
   private volatile boolean full;
 
-  ScratchFile(Path dir, long capacity, Arena arena) throws IOException {
-    Path path = Files.createTempFile(Files.createDirectories(dir), "scratch", null);
+  /// @param earlier a file to use up, with what it holds, if it is there
+  ScratchFile(Path dir, Path earlier, long capacity, Arena arena) throws IOException {
+    Path path = canUseUp(earlier) ? earlier : Files.createTempFile(Files.createDirectories(dir), "scratch", null);
     file = new RandomAccessFile(path.toFile(), "rw");
     Files.delete(path);
     memory = file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, capacity, arena);
     // Look-ups are scattered. Once memory is short, reading around each would evict far more.
     MemoryAdvice.NO_READ_AHEAD.give(memory);
+  }
+
+  private static boolean canUseUp(Path file) {
+    return Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)
+        && Files.isReadable(file)
+        && Files.isWritable(file)
+        && Files.isWritable(file.resolveSibling("."));
+  }
+
+  /// CRC32C of the first bytes. It reads the file, since a bad sector faults a read of a mapping.
+  int checksum(long bytes) throws IOException {
+    var checksum = new CRC32C();
+    try (Arena arena = Arena.ofConfined()) {
+      ByteBuffer piece = arena.allocate(READ_BYTES).asByteBuffer();
+      for (long at = 0; at < bytes; at += piece.limit()) {
+        piece.clear().limit((int) Math.min(READ_BYTES, bytes - at));
+        if (file.getChannel().read(piece, at) < 0) {
+          throw new EOFException();
+        }
+        checksum.update(piece.flip());
+      }
+    }
+    return (int) checksum.getValue();
+  }
+
+  @Override
+  public void adopt(long bytes) {
+    reserved = bytes;
   }
 
   @Override
@@ -41,9 +76,11 @@ final class ScratchFile implements Region {
   @Override
   public void reserve(long bytes) {
     try {
-      for (; reserved < bytes; reserved += ZEROS.length) {
+      while (reserved < bytes) {
+        int length = ZEROS.length - (int) (reserved % ZEROS.length);
         file.seek(reserved);
-        file.write(ZEROS);
+        file.write(ZEROS, 0, length);
+        reserved += length;
         full = false;
       }
     } catch (IOException e) {

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -76,24 +75,6 @@ class DictionaryTest {
 
     assertThat(dictionary.intern(list("b", "c"), patient())).containsExactly(1, 2);
     assertThat(catalog.namesLogged()).isEqualTo(3);
-  }
-
-  /// With 30M names, that work alone keeps plans waiting for over 30 s after all nodes restart.
-  @Test
-  @ExpectedToFail(
-      value = "a gateway keeps no names across a restart",
-      withExceptions = AssertionError.class)
-  void aRestartDoesNotReadEveryNameAgain() throws IOException {
-    for (int entry = 0; entry < 100; entry++) {
-      log("segment-" + entry);
-    }
-    dictionary.sync(patient());
-    close();
-    int before = catalog.entriesRead();
-    open();
-    dictionary.sync(patient());
-
-    assertThat(catalog.entriesRead() - before).isLessThan(100);
   }
 
   @Test

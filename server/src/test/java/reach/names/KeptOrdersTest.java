@@ -26,6 +26,7 @@ class KeptOrdersTest {
   private static final List<String> ONE_CHUNK = names(0, CHUNK);
 
   @TempDir Path dir;
+  private int starts;
 
   @Test
   void aStartSortsOnlyTheChunksThatAreNew() {
@@ -108,7 +109,7 @@ class KeptOrdersTest {
       MemorySegment locators =
           arena.allocate((long) NameText.LOCATOR_BYTES * names.size(), Long.BYTES);
       var orders = new KeptOrders(dir.resolve("orders"));
-      var table = new NameTable(() -> text, () -> locators, orders, names.size(), arena);
+      var table = new NameTable(() -> text, () -> locators, orders, starts++, names.size(), arena);
       inLists(names).forEach(table::addAll);
       assertThat(table.withPrefixes(PREFIXES).toArray())
           .isEqualTo(NameTableTest.matches(names, PREFIXES));

@@ -1,0 +1,202 @@
+package reach.names;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static reach.names.Samples.list;
+import static reach.names.Samples.names;
+import static reach.names.Samples.patient;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reach.runtime.Disk;
+import reach.runtime.SystemDisk;
+import reach.wire.Checksum;
+
+class KeptNamesTest {
+  private MemoryCatalog catalog = new MemoryCatalog();
+  private final Set<String> logged = new LinkedHashSet<>();
+  @TempDir Path dir;
+
+  @Test
+  void aRestartReplaysOnlyTheEntriesThatWereNotKept() throws Exception {
+    try (var dictionary = open()) {
+      for (int from = 0; from < 150_000; from += 15_000) {
+        log(names(from, from + 20_000));
+        dictionary.sync(patient());
+        dictionary.keepNow();
+      }
+    }
+    assertThat(entriesReplayedByAStart()).isZero();
+
+    log(names(150_000, 170_000));
+    assertThat(entriesReplayedByAStart()).isOne();
+    assertThat(entriesReplayedByAStart()).isZero();
+  }
+
+  @Test
+  void namesOfAnotherLogArePassedOver() throws Exception {
+    logAnew("a", "b", "c");
+    assertThat(entriesReplayedByAStart()).isEqualTo(3);
+    logAnew("b", "a", "c");
+    assertThat(entriesReplayedByAStart()).isEqualTo(3);
+    logAnew("b", "a", "d", "c", "e", "f");
+    assertThat(entriesReplayedByAStart()).isEqualTo(6);
+    logAnew("b", "a");
+    assertThat(entriesReplayedByAStart()).isEqualTo(2);
+    logAnew();
+    assertThat(entriesReplayedByAStart()).isZero();
+  }
+
+  @Test
+  void aLaggingVoterDelaysTheKeptNamesButDoesNotWasteThem() throws Exception {
+    logAnew("a", "b", "c");
+    assertThat(entriesReplayedByAStart()).isEqualTo(3);
+    int before = catalog.entriesRead();
+    catalog.showOnly(2);
+    try (var dictionary = open()) {
+      await().until(() -> catalog.entriesRead() >= before + 2);
+      assertThat(dictionary.names().size()).isZero();
+      catalog.showOnly(3);
+
+      assertHasTheLog(dictionary);
+      assertThat(dictionary.entriesReplayed()).isZero();
+    }
+  }
+
+  @Test
+  void damageToAnyByteOnlyCostsTheReplay(@TempDir Path sound) throws Exception {
+    logAnew("autos", "pets");
+    assertThat(entriesReplayedByAStart()).isEqualTo(2);
+    FileUtils.copyDirectory(kept("").toFile(), sound.toFile());
+    for (String file : List.of(KeptNames.TEXT, KeptNames.LOCATORS, KeptNames.MARK)) {
+      byte[] bytes = Files.readAllBytes(sound.resolve(file));
+      for (int at = 0; at < bytes.length; at++) {
+        byte[] flipped = bytes.clone();
+        flipped[at] ^= 1;
+        for (byte[] damaged : List.of(flipped, Arrays.copyOf(bytes, at))) {
+          FileUtils.copyDirectory(sound.toFile(), kept("").toFile());
+          Files.write(kept(file), damaged);
+          try (var dictionary = open()) {
+            assertHasTheLog(dictionary);
+          }
+        }
+      }
+    }
+  }
+
+  /// The copy of a damaged scratch file passes its own checksum.
+  @Test
+  void damageThatWasCopiedOnlyCostsTheReplay() throws Exception {
+    logAnew("a", "b", "c");
+    assertThat(entriesReplayedByAStart()).isEqualTo(3);
+    damageAsIfCopied(KeptNames.TEXT, 1);
+    assertThat(entriesReplayedByAStart()).isEqualTo(3);
+    for (int at = NameText.LOCATOR_BYTES; at < 2 * NameText.LOCATOR_BYTES; at++) {
+      damageAsIfCopied(KeptNames.LOCATORS, at);
+      assertThat(entriesReplayedByAStart()).isEqualTo(3);
+    }
+    assertThat(entriesReplayedByAStart()).isZero();
+  }
+
+  @Test
+  void cuttingTheCopiesOfARunningGatewayDoesItNoHarmAndTheyAreMadeAgain() throws Exception {
+    logAnew("a", "b");
+    assertThat(entriesReplayedByAStart()).isEqualTo(2);
+    try (var dictionary = open()) {
+      assertThat(kept("")).isEmptyDirectory();
+      assertHasTheLog(dictionary);
+      dictionary.keepNow();
+      Files.write(kept(KeptNames.TEXT), new byte[0]);
+      log(List.of("c"));
+      assertHasTheLog(dictionary);
+      dictionary.keepNow();
+      dictionary.keepNow();
+    }
+    assertThat(entriesReplayedByAStart()).isZero();
+  }
+
+  @Test
+  void theCopiesGoBeforeTheDiskIsFullAndReturnWithRoom() throws Exception {
+    var spare = new AtomicLong(1_000);
+    Disk real = new SystemDisk();
+    var disk =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, method, arguments) ->
+                    method.getName().equals("spareBytes")
+                        ? spare.get()
+                        : method.invoke(real, arguments));
+    logAnew("a", "b");
+    try (var dictionary = new Dictionary(disk, dir, catalog, 10)) {
+      assertHasTheLog(dictionary);
+      for (long bytes : new long[] {1_000, 40, 40, 1_000}) {
+        spare.set(bytes);
+        dictionary.keepNow();
+        assertThat(Files.exists(kept(KeptNames.TEXT))).isEqualTo(bytes == 1_000);
+      }
+    }
+  }
+
+  private void damageAsIfCopied(String file, int at) throws IOException {
+    byte[] bytes = Files.readAllBytes(kept(file));
+    bytes[at] ^= 1;
+    Files.write(kept(file), bytes);
+    KeptNames was = KeptNames.takeFrom(kept(""));
+    int text = Checksum.of(Files.readAllBytes(kept(KeptNames.TEXT)));
+    int locators = Checksum.of(Files.readAllBytes(kept(KeptNames.LOCATORS)));
+    Files.write(
+        kept(KeptNames.MARK), new KeptNames(was.seed(), was.mark(), text, locators).toBytes());
+  }
+
+  /// Also checks every number, and keeps the names again.
+  private long entriesReplayedByAStart() throws Exception {
+    try (var dictionary = open()) {
+      assertHasTheLog(dictionary);
+      dictionary.keepNow();
+      return dictionary.entriesReplayed();
+    }
+  }
+
+  private void assertHasTheLog(Dictionary dictionary) {
+    dictionary.sync(patient());
+    assertThat(IntStream.range(0, dictionary.names().size()).mapToObj(dictionary.names()::name))
+        .isEqualTo(List.copyOf(logged));
+    assertThat(logged.stream().mapToInt(dictionary.names()::find).toArray())
+        .isEqualTo(IntStream.range(0, logged.size()).toArray());
+  }
+
+  private Dictionary open() throws IOException {
+    return Dictionary.open(dir, catalog);
+  }
+
+  private Path kept(String file) {
+    return dir.resolve("kept").resolve(file);
+  }
+
+  /// Another catalog, with an entry for each name.
+  private void logAnew(String... names) {
+    catalog = new MemoryCatalog();
+    logged.clear();
+    for (String name : names) {
+      log(List.of(name));
+    }
+  }
+
+  private void log(List<String> names) {
+    catalog.appendNames(NameEntry.encode(list(names)), patient());
+    logged.addAll(names);
+  }
+}
