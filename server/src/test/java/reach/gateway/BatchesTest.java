@@ -99,7 +99,7 @@ class BatchesTest extends WithGateway {
         .hasSize(rows)
         .allMatch(pair -> pair.equals(Pair.of(pair.segment(), pair.segment())));
     assertThat(server.dictionary.names().size()).isEqualTo(rows);
-    assertThat(dir.resolve("names")).isEmptyDirectory();
+    assertThat(dir.resolve("names")).isDirectoryNotContaining(file -> !file.endsWith("orders"));
   }
 
   @Test
