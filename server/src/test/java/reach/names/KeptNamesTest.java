@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.runtime.Disk;
 import reach.runtime.SystemDisk;
 import reach.wire.Checksum;
@@ -41,6 +42,19 @@ class KeptNamesTest {
 
     log(names(150_000, 170_000));
     assertThat(entriesReplayedByAStart()).isOne();
+    assertThat(entriesReplayedByAStart()).isZero();
+  }
+
+  /// With 30M names and one core, the replay can keep plans waiting for over 30 s.
+  @Test
+  @ExpectedToFail(
+      value = "a start uses up the copies, and makes them again only later",
+      withExceptions = AssertionError.class)
+  void aRestartSoonAfterAnotherReplaysNothing() throws Exception {
+    logAnew("a", "b");
+    var _ = entriesReplayedByAStart();
+    open().close();
+
     assertThat(entriesReplayedByAStart()).isZero();
   }
 
