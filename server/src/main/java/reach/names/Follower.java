@@ -188,7 +188,10 @@ final class Follower {
   /// Sorting only speeds up prefix searches, so it takes the time in which nobody waits.
   private void sort() {
     Deadline end = Deadline.after(Timing.CHECK_PERIOD);
-    while (wanted <= applied && !stopped && !end.passed() && (table.keepOrder() || table.sortChunk())) {}
+    while (wanted <= applied
+        && !stopped
+        && !end.passed()
+        && (table.keepOrder() || table.sortChunk())) {}
   }
 
   private void advance(long length) {

@@ -31,7 +31,10 @@ final class ScratchFile implements Region {
 
   /// @param earlier a file to use up, with what it holds, if it is there
   ScratchFile(Path dir, Path earlier, long capacity, Arena arena) throws IOException {
-    Path path = canUseUp(earlier) ? earlier : Files.createTempFile(Files.createDirectories(dir), "scratch", null);
+    Path path =
+        canUseUp(earlier)
+            ? earlier
+            : Files.createTempFile(Files.createDirectories(dir), "scratch", null);
     file = new RandomAccessFile(path.toFile(), "rw");
     Files.delete(path);
     memory = file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, capacity, arena);
