@@ -88,7 +88,7 @@ Each node had a core: a lone voter that held the log, two gateways and a shard n
 | about 30 | The names are sorted. | 3.5 |
 | 39 to 47 | The 40 or 80 waiting plans are answered. | about 0.3 a plan |
 
-The gateway's core is never idle, so the floor is the sum of that work: about 28 s with 20 planners a gateway. No order of the work gets it well under 30 s. That takes a dictionary, and its order, that outlast a restart, which was not built.
+The gateway's core is never idle, so the floor is the sum of that work: about 28 s with 20 planners a gateway. No order of the work gets it well under 30 s. That takes a dictionary, and its order, that outlast a restart, which were [built later](bugs/plans-wait-for-names-after-an-outage.md).
 
 Clients multiply the work. One that waits asks another gateway too, and after 10 s asks again on new connections. So two gateways held up to four copies of each plan and batch. We tried four changes:
 

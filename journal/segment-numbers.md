@@ -70,6 +70,7 @@ against 385 and 417, and with none 383 and 384 against 347 and 367. That is no c
 I had planned to keep the files across restarts and verify them. Replay takes 8 s at 40M names and moves 200 MB, so that
 would have been a stored format, with its own damage cases, to save a few seconds. The scratch files are unlinked as soon
 as they are open. Their blocks are claimed with ordinary writes before use, because a full disk faults a write to a mapping.
+On one core those seconds later broke the promised wait, so [a checked copy is now kept](bugs/plans-wait-for-names-after-an-outage.md).
 
 ## New names
 

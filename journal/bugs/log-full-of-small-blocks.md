@@ -19,4 +19,15 @@ with 4 gateways, and 100 minutes with 40. That holds only for batches: requests 
 **Options that lost,** none built. A higher bound only moves the day, and costs every voter heap, and the leader time in each round. Truncating past the replica that is down would leave acknowledged batches on two disks.
 A log on disk also needs audits in pages, rounds that do not read the whole log, and log nodes that join small files, which is a new design for a fault that loses nothing.
 
+**A higher bound was then measured,** with a `BlockLog` alone in a voter's heap of 1 GiB, and three log nodes that hold every block. One run each, on a busy machine:
+
+| blocks | heap, MiB | a checkpoint | one node's audit |
+|---|---|---|---|
+| 500,000, as now | 188 | 33 MiB, 0.3 core-s | 27 MiB, 2.2 core-s |
+| 500,000 that share their list of holders | 89 | the same | about the same |
+| 2,000,000, likewise | 327 | out of memory | |
+| 4,000,000, likewise | 633 | out of memory | |
+
+So smaller records alone would turn a refusal into dead voters. Even today, comparing one audit takes 1.5 core-seconds. The bound stays.
+
 **Tests.** `LongLogTest` and `BlockLogTest`, in which `smallBatchesAreTakenUntilTheDisksFillWhileAReplicaIsDown` is expected to fail.
