@@ -271,6 +271,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A dead shard node whose group has nowhere to go pins the log](bugs/dead-node-with-no-successor-pins-the-log.md)
 - [Two damaged copies on full disks waited for each other](bugs/two-damaged-copies-wait-for-each-other.md)
 - [A purge could wait for two pin periods](bugs/purge-waits-two-pin-periods.md)
+- [After every node was killed, plans waited over 30 s for the names](bugs/plans-wait-for-names-after-an-outage.md)
 - [Small batches fill the log long before its disks](bugs/log-full-of-small-blocks.md)
 - [A gateway that was cut off from the leader alone refused every batch](bugs/gateway-cut-from-the-leader-refuses-batches.md)
 - [A gateway that was cut off from the leader could not learn the history or the era](bugs/new-gateway-cut-from-the-leader.md)
