@@ -46,3 +46,19 @@ The final form, with the other fixes to the planner, against 0.7.0 on 108M pairs
 | flat | 84 to 86 | 3.0 to 3.3 | 3.1 to 3.2 |
 
 The benchmark on flat data then had no refusal and a longest wait of 11 s, at 132 core-ms a plan against 0.7.0's 115. Each was run once.
+
+## When a trial is needless
+
+Trials broke seven limits on scanned pairs in `NearTieTest`. In all seven there is no target, and the challenge reads the whole crowd. I expected that to be enough.
+It is not: of 953 plans without trials, on random catalogs with a hidden family, no target and up to about 8,000 segments, 13 got under 95%. It depends on `Challenge`'s signal:
+
+| signal | worst quality | the limits' catalogs |
+|---|---|---|
+| under 6 | 88.7% | |
+| 8.5 | 93.8% | |
+| 10 to 20 | 95.6% | two |
+| 20 to 30 | 97.5% | |
+| over 30 | 99.3% | five, with 40 to 177 |
+
+So the trial is left out from a signal of 36, if the crowd was peeled whole. Of 1,131 default plans on new catalogs with small crowds, 32 were then unproved, and the worst got 97.6%.
+Five limits hold again. The other two, and most of the rise in `WorkTest`'s budgets, are the price of finding families.
