@@ -14,7 +14,8 @@
 | | `710fdca5` | 2.67, 2.56, 2.26 | 5.6, 4.4, 4.0 | 52, 56, 60 | 479, 449, 418 | 9.7M |
 | 1B small | 0.7.0 | 2.55 | 9.7 | 54 | 449 | 5.8M |
 | | `11b5aa3c` | 4.83 | 8.8 | 35 | 706 | 15.5M |
+| | with wide lists, seed 9821 | 4.37 | 9.6 | 46 | 584 | 14.2M |
 
-Other tenants took cores from both runs on small data, above all from 0.7.0's, and from its first on wide data. In the fixed build's run on small data, acknowledgements had a p99 of 4.2 s, against 0.3. That was not traced, and did not show on wide data.
+Other tenants took cores from both runs on small data, above all from 0.7.0's, and from its first on wide data. In the fixed build's run on small data, acknowledgements had a p99 of 4.2 s, against 0.3, and 3.2 s with wide lists. That was not traced, and did not show on wide data.
 
 Most of the extra pairs are probably those of trials, which look for hidden families. Small data at 2B pairs was not run. It was at the limit of 30 s before these fixes, and may now be past it.

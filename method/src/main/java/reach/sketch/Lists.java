@@ -70,6 +70,31 @@ public record Lists(int[] starts, int[] entries) {
     return new Lists(starts, entries);
   }
 
+  /// The same, but each list moves to the place that is given for it. Reading them in turn and
+  /// writing them apart is several times quicker than the reverse, if they are short.
+  public static Lists placed(List<Lists> parts, int[] places) {
+    int[] lengths = new int[places.length];
+    int next = 0;
+    for (Lists part : parts) {
+      for (int list = 0; list < part.size(); list++) {
+        lengths[places[next++]] = part.length(list);
+      }
+    }
+    Lists all = ofLengths(lengths);
+    int[] targets = new int[places.length];
+    for (int list = 0; list < targets.length; list++) {
+      targets[list] = all.start(places[list]);
+    }
+    next = 0;
+    for (Lists part : parts) {
+      for (int list = 0; list < part.size(); list++) {
+        System.arraycopy(
+            part.entries, part.start(list), all.entries, targets[next++], part.length(list));
+      }
+    }
+    return all;
+  }
+
   private static int[] startsOf(int[] lengths) {
     int[] starts = new int[lengths.length + 1];
     System.arraycopy(lengths, 0, starts, 1, lengths.length);

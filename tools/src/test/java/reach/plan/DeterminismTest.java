@@ -100,6 +100,23 @@ class DeterminismTest {
     compareShardings(pairs, random);
   }
 
+  /// Such plans read wide lists, the first of which is in the order of its numbers.
+  @Test
+  void layoutChangesNothingAmongVeryManyLikeSegments() throws IOException {
+    Random random = new Random(3);
+    segments = 40_000;
+    List<Pair> pairs = new ArrayList<>();
+    for (int i = 0; i < 1_200_000; i++) {
+      Household household = Household.of("h" + random.nextInt(120_000));
+      pairs.add(new Pair(household, "s/" + (i % 16 == 0 ? 0 : random.nextInt(segments))));
+    }
+    questions = List.of(plan(300).noneOf("s/0"), plan(10).allOf("s/0"), plan(60).allOf("s/0"));
+    allBudgets =
+        List.of(
+            new Budgets(20_000, 133, 1_024, 15_000, 16_000_000, 1_800_000, 300_000, 4_000, 5_000));
+    compareShardings(pairs, random);
+  }
+
   /// Which segments a full shortlist leaves out must not follow their numbers.
   @Test
   void layoutChangesNothingWhereShortlistsAreCut() throws IOException {

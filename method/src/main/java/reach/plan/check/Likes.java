@@ -24,7 +24,7 @@ import reach.plan.pick.Shortlist;
 public final class Likes {
   /// A segment is like a pick if it has this share of its size. A family's later members may be
   /// smaller than its first, as they lose nothing to them.
-  static final double LIKE = 0.7;
+  public static final double LIKE = 0.7;
 
   /// A pick is large if its likes show in this many rows, or in rows with this many pairs. That
   /// costs a few milliseconds, and the likes of such picks are few.
@@ -190,7 +190,7 @@ public final class Likes {
     return Candidates.ranked(problem.slots());
   }
 
-  static int[] largestOf(Context context, int[] segments, int count) {
+  public static int[] largestOf(Context context, int[] segments, int count) {
     Ranking bySize = context.ranking();
     Arrays.stream(segments).forEach(segment -> bySize.add(segment, context.sizeAtMost(segment), 0));
     return bySize.best(count);

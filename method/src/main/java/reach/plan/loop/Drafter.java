@@ -246,12 +246,13 @@ final class Drafter {
         : sketcher.rows(sampler, OPEN_ROW * degree, rate, sketcher.rowCap());
   }
 
-  /// A draft on a list no longer than a screen's. Rows give columns of most of the pool, and swaps
-  /// and the challenge need only those that came close.
+  /// A draft on a list no longer than a screen's. Rows and [WideLists] give far more columns, and
+  /// swaps and the challenge need only those that came close.
   Draft trimmed(Turn turn) {
     Draft draft = turn.draft();
     int room = Candidates.ranked(draft.slots()) + Sketcher.LISTS_IN_A_ROUND;
-    if (!(turn.field() instanceof Field.Rows) || draft.list().size() <= room) {
+    if (!(turn.field() instanceof Field.Rows || widener.readsWideLists())
+        || draft.list().size() <= room) {
       return draft;
     }
     return draft.among(Blocks.of(draft).contenders(context, Blocks.FAR).best(room));

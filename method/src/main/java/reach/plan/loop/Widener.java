@@ -1,6 +1,7 @@
 package reach.plan.loop;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -47,6 +48,9 @@ final class Widener {
 
   private static final int KEPT_BESIDES = 30;
 
+  /// Beside the suspects of [WideLists] it is this part of their number.
+  private static final double KEPT_OF_WIDE = 0.25;
+
   /// Dear rows may name up to this many suspects for one pick, and half as many for these slots, as
   /// each miss then matters less.
   private static final double MOST_SUSPECTS = 4_500;
@@ -76,17 +80,20 @@ final class Widener {
   private final Candidates pool;
   private final SampleSize size;
   private final Sketcher sketcher;
+  private final WideLists wide;
 
   /// Multiplies a screen's rows and suspects. It doubles whenever a screen leaves doubt.
   private double power = 1;
 
   private int screens;
+  private boolean readLeaders;
 
   Widener(Context context, SampleSize size, Sketcher sketcher) {
     this.context = context;
     this.size = size;
     this.sketcher = sketcher;
     pool = context.problem.pool();
+    wide = new WideLists(context);
   }
 
   /// The picks, their closest contenders, and either every segment that is large enough to matter
@@ -107,7 +114,7 @@ final class Widener {
                 .best((int) (breadth * KEPT_PER_SLOT * draft.slots()) + KEPT_BESIDES));
     Screen screen = new Screen(context, blocks, effort, rate);
     // The suspects may cost as much as the rows that named them.
-    double each = Sketcher.LIST_COST + sketcher.sizes(kept) / Math.max(1, kept.length) * rate / 2;
+    double each = Sketcher.LIST_COST + meanSize(kept) * rate / 2;
     double widest = MOST_SUSPECTS * power / (1 + draft.slots() / HALVING_SLOTS);
     int width =
         (int)
@@ -142,13 +149,41 @@ final class Widener {
       return sketcher.rows(
           sampler, degree, sketcher.rowRate(sampler.households() * degree), sketcher.rowCap());
     }
+    wide.price(screen, meanSize(picks), next);
+    Optional<Integer> like =
+        screens == 0 && !readLeaders ? wide.likeSize(meanSize(picks)) : Optional.empty();
+    int[] leaders = like.map(pool::notedLargerThan).orElse(new int[0]);
+    if (draft.list().unlisted(leaders).length > width) {
+      readLeaders = true;
+      power = 1;
+      return sketcher.columns(
+          sampler, SegmentLists.join(picks, leaders), next, new Field.Largest(like.orElseThrow()));
+    }
     screen = mayClear ? deep : screen;
+    if (screens == 0 && wide.areNeeded()) {
+      double hits = new Screen(context, blocks, 1, Double.MAX_VALUE).lastHits();
+      if (effort * hits > WideLists.mostFirstHits(draft)) {
+        power = WideLists.mostFirstHits(draft) / hits;
+        screen = new Screen(context, blocks, power, rate);
+      }
+    }
     Shortlist listed = draft.list().only(kept);
     IntPredicate wanted = segment -> pool.contains(segment) && listed.placeOf(segment) < 0;
-    Screen.Found found = screen.run(wanted, rate, screens++);
+    Screen.Found found = screen.run(wanted, rate, screens++, wide.areNeeded());
     Ranking suspects = found.suspects();
     if (doubt.withOutside(found.loss()).isSettled()) {
       return new Turn(draft, new Field.Settled(found.loss(), new double[0]));
+    }
+    int usual = width;
+    boolean afterLeaders = readLeaders && screens == 1;
+    width = wide.width(usual, screen, suspects, draft);
+    if (width > usual) {
+      // With all the leaders kept, whatever the next draft gains is the screen's.
+      int[] close =
+          afterLeaders
+              ? draft.list().segments
+              : blocks.contenders(context, CLOSE).best((int) (KEPT_OF_WIDE * width));
+      kept = SegmentLists.join(kept, close);
     }
     int[] best = suspects.best(width);
     int[] kinds = suspects.size() > width ? suspects.bestKinds((int) (KINDS * width)) : new int[0];
@@ -156,8 +191,23 @@ final class Widener {
     Sight sight = screen.sight(suspects.scoreAfter(width));
     int[] list = SegmentLists.join(stronger, varied(best, kinds, width));
     context.memory.hold(Memory.Use.SCREEN, 0);
-    return sketcher.columns(
-        sampler, list, next, new Field.Screened(picks, stronger, sight, found.hidden()));
+    Field field =
+        new Field.Screened(
+            picks,
+            stronger,
+            sight,
+            wide.before(found, sight),
+            afterLeaders && width > usual,
+            found.hidden());
+    return sketcher.columns(sampler, list, next, field);
+  }
+
+  boolean readsWideLists() {
+    return wide.areNeeded();
+  }
+
+  private double meanSize(int[] segments) {
+    return sketcher.sizes(segments) / Math.max(1, segments.length);
   }
 
   /// Whether to start again from a sample of rows, if the target's are short.
@@ -199,6 +249,8 @@ final class Widener {
         picks,
         complete ? list : SegmentLists.first(list, stronger),
         new Sight(blocks.ends(), keeps, cuts),
+        List.of(),
+        /* keptAll= */ false,
         doubt.outside());
   }
 

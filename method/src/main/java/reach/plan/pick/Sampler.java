@@ -30,6 +30,9 @@ public record Sampler(Context context, int[] fixed, double households) {
   /// A census of more households would cost the groups more than a sketch, and say little more.
   private static final double MAX_CENSUS = 500_000;
 
+  /// The groups get a longer list in the order in which they store it.
+  private static final int LONG_LIST = 16_384;
+
   /// A pair is held in its column, and in the replies or in greedy's copy.
   static final int BYTES_PER_PAIR = 8;
 
@@ -82,6 +85,12 @@ public record Sampler(Context context, int[] fixed, double households) {
   /// The same, but if an earlier list has them all, only the households past its arc are read.
   public Shortlist columns(int[] wanted, double rate, long budget, @Nullable Shortlist earlier) {
     int[] segments = SegmentLists.without(wanted, fixed);
+    return segments.length <= LONG_LIST
+        ? read(segments, rate, budget, earlier)
+        : read(Arrays.stream(segments).sorted().toArray(), rate, budget, earlier).only(segments);
+  }
+
+  private Shortlist read(int[] segments, double rate, long budget, @Nullable Shortlist earlier) {
     Pile pile = new Pile(budget);
     Arc arc = Threshold.atLeast(rate).on(context.circle);
     if (earlier != null

@@ -3,6 +3,7 @@ package reach.plan.screen;
 import java.util.Arrays;
 import reach.plan.Candidates;
 import reach.plan.Context;
+import reach.plan.SegmentLists;
 import reach.plan.pick.Draft;
 import reach.plan.pick.RowGreedy;
 import reach.plan.pick.Sample;
@@ -52,6 +53,10 @@ public record Doubt(double noise, double outside, double tolerance) {
 
   private static final double UNSEEN = 0.015;
   private static final double BLIND = 0.18;
+
+  /// Beside a wide list that was kept whole, a gain of this many picks would have shown. So a
+  /// screen that gained next to nothing there has only that much unseen.
+  private static final double UNSEEN_PICKS = 1;
 
   /// What a few picks miss is not averaged out, so this over their number is added to [#UNSEEN].
   private static final double UNSEEN_BY_ONE = 0.04;
@@ -190,17 +195,43 @@ public record Doubt(double noise, double outside, double tolerance) {
   /// What the weaker suspects added stands for what the unread ones would.
   private static double missedBy(Field.Screened screen, Draft draft, double bound) {
     Shortlist list = draft.list();
-    double gained = draft.leadOver(list.followSegments(screen.earlier()));
+    Draft earlier = list.followSegments(screen.earlier());
+    double gained = draft.leadOver(earlier);
     double found =
         gained > 0 && screen.stronger().length < list.size()
             ? Math.min(gained, draft.leadOver(list.only(screen.stronger()).greedy()))
             : 0;
+    double odds = screen.sight().oddsOfMissing(draft);
+    double ofAll = screen.oddsOfEscapingAll(draft);
+    double unseen =
+        screen.keptAll()
+            ? Math.clamp(Math.max(gained, UNSEEN_PICKS / draft.slots()), UNSEEN / 4, UNSEEN)
+            : UNSEEN;
     double blind =
         BLIND
-            * (Math.max(found, WARY * gained) + UNSEEN + UNSEEN_BY_ONE / draft.slots())
-            * screen.sight().oddsOfMissing(draft)
+            * (Math.max(found, WARY * gained) * odds
+                + (unseen + UNSEEN_BY_ONE / draft.slots()) * ofAll)
             * Math.max(0, 1 - AIMED_LOSS / bound);
     double drift = DRIFT + (draft.slots() > 1 ? DRIFT_OF_FEW / draft.slots() : 0);
-    return Math.max(TAIL * found, blind) + drift * gained + screen.hidden();
+    return Math.max(TAIL * found, blind)
+        + Math.min(drift * gained, reopened(earlier, draft))
+        + screen.hidden();
+  }
+
+  /// The most that a screened draft's picks can have hidden of a later draft's rivals.
+  ///
+  /// A rival of the last pick is a rival at the first screened step that added no more. There it
+  /// lacked only what the picks before that step cover, and the later draft leaves open.
+  private static double reopened(Draft screened, Draft draft) {
+    int steps = 0;
+    while (steps < screened.slots() && screened.gain(steps) > draft.lastGain()) {
+      steps++;
+    }
+    if (steps >= screened.steps().size()) {
+      return Double.POSITIVE_INFINITY;
+    }
+    int[] both =
+        SegmentLists.join(SegmentLists.first(screened.ownPicks(), steps), draft.ownPicks());
+    return (double) (draft.list().coveredBy(both) - draft.covered()) / draft.value();
   }
 }

@@ -1,5 +1,8 @@
 package reach.plan.screen;
 
+import java.util.List;
+import reach.plan.pick.Draft;
+
 /// How a shortlist was chosen, which says what leaving the rest of the pool off it may have cost.
 public sealed interface Field {
   /// It has the largest segments, and none off it has more households than `unlisted`.
@@ -13,9 +16,32 @@ public sealed interface Field {
   ///
   /// @param earlier those picks
   /// @param stronger those and the likelier part of the rest
+  /// @param before of earlier screens, which read other households
+  /// @param keptAll whether it also has the whole of a wide list that gave the earlier picks
   /// @param hidden the share of the reach whose rows were over the cap
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  record Screened(int[] earlier, int[] stronger, Sight sight, double hidden) implements Field {}
+  record Screened(
+      int[] earlier,
+      int[] stronger,
+      Sight sight,
+      List<Sight> before,
+      boolean keptAll,
+      double hidden)
+      implements Field {
+    /// A rival must lead by a few percent to matter, which cuts its odds with each screen this
+    /// much.
+    private static final double LEADING = 0.75;
+
+    /// The odds that neither this screen nor those before it named a rival of a draft's picks.
+    double oddsOfEscapingAll(Draft draft) {
+      double odds = sight.oddsOfMissing(draft);
+      for (Sight other : before) {
+        double more = other.oddsOfMissing(draft);
+        odds *= LEADING * more / (1 + odds + more);
+      }
+      return odds;
+    }
+  }
 
   /// It has the contenders of a list that had cost no more than this share of the reach.
   ///

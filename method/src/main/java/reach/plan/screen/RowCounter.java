@@ -31,7 +31,6 @@ final class RowCounter {
   /// A bucket's entry packs a row's place in its slab with the low bits of a segment.
   private static final int SLAB_ROWS = 1 << (31 - LOW_BITS);
 
-  private static final int BATCH_PAIRS = 16_000_000;
   private static final int BYTES_PER_SUM = 10;
 
   /// The state of a segment that is not a suspect. A suspect's is its place in the ranking plus
@@ -50,6 +49,7 @@ final class RowCounter {
   private final Context context;
   private final Screen.Step[] steps;
   private final IntPredicate wanted;
+  private final int fullBatch;
 
   private final Ranking suspects;
   private final IntArrayList suspectSizes = new IntArrayList();
@@ -80,7 +80,9 @@ final class RowCounter {
   private final long[] capped;
 
   /// @param steps one for each block
-  RowCounter(Context context, Screen.Step[] steps, IntPredicate wanted) {
+  /// @param fullBatch in pairs
+  RowCounter(Context context, Screen.Step[] steps, IntPredicate wanted, int fullBatch) {
+    this.fullBatch = fullBatch;
     this.context = context;
     this.steps = steps;
     this.wanted = wanted;
@@ -114,18 +116,22 @@ final class RowCounter {
 
   /// Takes the next page, and says to go on.
   boolean add(List<Marked> parts) {
-    Marked page = Marked.mergeRows(parts);
-    Lists rows = page.lists();
-    int[] marks = page.marks();
+    int[] marks = Marked.marksOf(parts);
     // By falling mark, which is by falling block. Rows with equal marks count alike.
     long[] keys = new long[marks.length];
     Arrays.setAll(keys, row -> (long) (Integer.MAX_VALUE - marks[row]) << Integer.SIZE | row);
     long[] sorted = Radix.sortByHighHalf(keys, keys.length);
-    for (int from = 0; from < marks.length; from += SLAB_ROWS) {
-      int end = Math.min(marks.length, from + SLAB_ROWS);
-      addSlab(rows, marks, Arrays.stream(sorted, from, end).mapToInt(key -> (int) key).toArray());
+    int[] places = new int[marks.length];
+    for (int place = 0; place < places.length; place++) {
+      places[(int) sorted[place]] = place;
+      marks[place] = Integer.MAX_VALUE - (int) (sorted[place] >>> Integer.SIZE);
     }
-    if (batchPairs >= BATCH_PAIRS) {
+    Lists rows = Lists.placed(parts.stream().map(Marked::lists).toList(), places);
+    for (int from = 0; from < marks.length; from += SLAB_ROWS) {
+      addSlab(
+          rows, from, Arrays.copyOfRange(marks, from, Math.min(marks.length, from + SLAB_ROWS)));
+    }
+    if (batchPairs >= fullBatch) {
       countBatch(true);
     }
     return true;
@@ -136,37 +142,35 @@ final class RowCounter {
     context.memory.hold(Memory.Use.SCREEN, kept + Integer.BYTES * batchPairs + growth);
   }
 
-  private void addSlab(Lists rows, int[] allMarks, int[] order) {
-    int[] marks = Arrays.stream(order).map(row -> allMarks[row]).toArray();
-    float[] weights = new float[order.length];
-    float[] cuts = new float[order.length];
-    for (int place = 0; place < order.length; place++) {
+  /// @param marks of the rows from `first` on
+  private void addSlab(Lists rows, int first, int[] marks) {
+    float[] weights = new float[marks.length];
+    float[] cuts = new float[marks.length];
+    for (int place = 0; place < marks.length; place++) {
       int block = Marked.block(marks[place]);
       weights[place] = steps[block].weight();
       cuts[place] = steps[block].cut();
       capped[block] += Marked.isCapped(marks[place]) ? 1 : 0;
-      batchPairs += Sketch.weightOf(rows.length(order[place]), 1);
+      batchPairs += Sketch.weightOf(rows.length(first + place), 1);
     }
     hold(0);
-    uncounted.add(new Slab(inBuckets(rows, order), marks, weights, cuts));
+    uncounted.add(new Slab(inBuckets(rows, first, marks.length), marks, weights, cuts));
   }
 
-  private static Lists inBuckets(Lists rows, int[] order) {
+  private static Lists inBuckets(Lists rows, int first, int count) {
     int[] segments = rows.entries();
     int[] lengths = new int[1 << (31 - LOW_BITS)];
     int any = 0;
-    for (int row : order) {
-      for (int i = rows.start(row), end = rows.end(row); i < end; i++) {
-        lengths[segments[i] >>> LOW_BITS]++;
-        any |= segments[i];
-      }
+    for (int i = rows.start(first), end = rows.start(first + count); i < end; i++) {
+      lengths[segments[i] >>> LOW_BITS]++;
+      any |= segments[i];
     }
     Lists buckets = Lists.ofLengths(Arrays.copyOf(lengths, (any >>> LOW_BITS) + 1));
     int[] next = buckets.starts().clone();
     int[] entries = buckets.entries();
-    for (int at = 0; at < order.length; at++) {
+    for (int at = 0; at < count; at++) {
       int place = at << LOW_BITS;
-      for (int i = rows.start(order[at]), end = rows.end(order[at]); i < end; i++) {
+      for (int i = rows.start(first + at), end = rows.end(first + at); i < end; i++) {
         int segment = segments[i];
         entries[next[segment >>> LOW_BITS]++] = place | (segment & LOW_MASK);
       }

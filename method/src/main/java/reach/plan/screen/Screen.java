@@ -54,12 +54,20 @@ public final class Screen {
   /// What a row costs besides its pairs, in pairs.
   public static final double ROW_COST = 150;
 
+  private static final double BULK_ROW_COST = 30;
+
   /// Rows are read again with a higher cap while it hides more than this share of the reach.
   private static final double MAX_HIDDEN = 0.006;
 
   /// Rows that cost this many times [Budgets#cheapPairs] repay sending even a huge pool to cut them
   /// to.
   private static final double BULKY = 15;
+
+  /// So many pairs are counted at once.
+  private static final int BATCH_PAIRS = 16_000_000;
+
+  /// A lean screen's pages and batches are this many times smaller.
+  private static final int LEAN = 3;
 
   /// How the rows of one block count.
   ///
@@ -81,7 +89,8 @@ public final class Screen {
   /// @param hidden the share of the reach whose rows were over the cap
   /// @param loss that share, and what the unlisted suspects would add if each were as good as it
   ///   looks
-  public record Found(Ranking suspects, double hidden, double loss) {}
+  /// @param start the share of the circle from which it read households, up to `end`
+  public record Found(Ranking suspects, double hidden, double loss, double start, double end) {}
 
   private final Context context;
   private final Blocks blocks;
@@ -144,6 +153,11 @@ public final class Screen {
     return rows(0, keeps.length) * (degree + ROW_COST);
   }
 
+  /// The same for rows so many that they are read in long runs.
+  public double bulkCost() {
+    return rows(0, keeps.length) * (degree + BULK_ROW_COST);
+  }
+
   private double rows(int from, int to) {
     return IntStream.range(from, to).mapToDouble(b -> blocks.households(b) * keeps[b]).sum()
         / draft.sample().rate();
@@ -164,7 +178,9 @@ public final class Screen {
   ///
   /// @param within the rate of a sample that will choose anyway, and so can be read for this too
   /// @param turn each takes the next stretch of that, so that screens miss different rivals
-  public Found run(IntPredicate wanted, double within, int turn) {
+  /// @param lean whether to take more rounds and less memory, so that more plans can run at once
+  public Found run(IntPredicate wanted, double within, int turn, boolean lean) {
+    Source source = lean ? context.source.withPagesCutInto(LEAN) : context.source;
     Arc first = context.circle.atRate(keeps[blocks.last()]);
     long stretch = turn % Math.max(1, context.circle.atRate(within).length() / first.length());
     Arc arc = first.turned(stretch * first.length());
@@ -172,8 +188,8 @@ public final class Screen {
     Segments filter = filter();
     double length = filter instanceof Segments.All ? degree : draft.list().cutDegree();
     for (int cap = firstCap(length); ; cap = Context.raised(cap)) {
-      RowCounter counter = new RowCounter(context, steps, wanted);
-      context.source.read(
+      RowCounter counter = new RowCounter(context, steps, wanted, BATCH_PAIRS / (lean ? LEAN : 1));
+      source.read(
           new Rows(new Read(arc, filter, cap), 0, keeps.length, 1),
           rows(0, keeps.length) * (length + Sketch.HOUSEHOLD_WEIGHT),
           filter instanceof Segments.All,
@@ -184,7 +200,9 @@ public final class Screen {
         return new Found(
             suspects,
             hidden,
-            hidden + (suspects.size() == 0 ? 0 : lossTo(counter.leadsOff(draft.list()))));
+            hidden + (suspects.size() == 0 ? 0 : lossTo(counter.leadsOff(draft.list()))),
+            (double) stretch * first.rate(),
+            (double) (stretch + 1) * first.rate());
       }
       if (cap == Budgets.MAX_ROW) {
         throw Unchecked.because(

@@ -25,7 +25,7 @@ public record Sight(int[] ends, double[] keeps, double[] cuts) {
   }
 
   /// The odds that it did not name a segment as good as a pick, as a mean over a draft's value.
-  double oddsOfMissing(Draft draft) {
+  public double oddsOfMissing(Draft draft) {
     double sum = 0;
     for (int step = 0, block = 0; step < draft.steps().size(); step++) {
       block += block < ends.length && step == ends[block] ? 1 : 0;
