@@ -16,4 +16,4 @@ The second try took an erased ID for a stored one, which only shards of level 8 
 
 **Tests.** `DigestCaseTest.digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed`, its reverse, and `feedsInTheTwoFormsNeedNoSettingUntilTheyShareAHousehold`.
 
-**What is left.** Base64 with no padding looks like any random ID. The very first batches of each form can pass together, as can those of one open load.
+**What is left.** Base64 with no padding looks like any random ID. The very first batches of each form can pass together, or within 30 s at two gateways, as can those of one open load.

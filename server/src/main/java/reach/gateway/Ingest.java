@@ -28,6 +28,7 @@ import reach.api.BatchOption;
 import reach.api.DigestSettings;
 import reach.api.Headers;
 import reach.base.Deadline;
+import reach.base.DigestCases;
 import reach.base.IdRules;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -296,6 +297,10 @@ final class Ingest {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
       DigestUse use = digests.finish(asked -> knownIfAnswered(asked, deadline));
+      DigestCases lookAlikes = use.lookAlikes();
+      if (lookAlikes != null && !digestSettings.lookAlikes().containsAll(lookAlikes.lengths())) {
+        digestSettings = DigestSettings.NEW;
+      }
       followErasures(digests.spellings(), use, exchange);
       PairBatch pairs = batch.finish(deadline);
       Sliced sliced =

@@ -115,8 +115,10 @@ class DigestCaseTest extends WithGateway {
   @Test
   void feedsInTheTwoFormsNeedNoSettingUntilTheyShareAHousehold() {
     FormatLevel.learn(FormatLevel.SECOND);
+    json(add("", "ab".repeat(32)), 200);
     json(add("", BASE64), 200);
     server.knownAt = _ -> Set.of(Household.of(BASE64));
+    problem(add("", DIGEST), 400);
     json(add("", "ab".repeat(32)), 200);
     json(add("", BASE64), 200);
     assertThat(problem(add("", upper(DIGEST)), 400)).contains("count twice");
