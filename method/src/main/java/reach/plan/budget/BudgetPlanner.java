@@ -188,7 +188,7 @@ final class BudgetPlanner {
       draft = draw(list.segments, list.sample.rate(), list);
     }
     while (true) {
-      draft = guarded(widened(draft));
+      draft = beyondLuck(guarded(widened(draft)));
       Fitter.Fitted fitted = fitter.fit(draft);
       Sample sample = draft.list().sample;
       if (Math.max(fitted.overfit(), fitted.doubt()) <= MAX_OVERFIT || !canGrow(draft)) {
@@ -246,6 +246,20 @@ final class BudgetPlanner {
     PricedDraft whole =
         draw(SegmentLists.join(best.search().contenders(), all.get()), 1, best.list());
     return withOnly(best.picks(), whole);
+  }
+
+  /// Where single picks are much of the budget, only a narrow range of worths may spend it well,
+  /// and a sample may have none. So the list is read whole, if that is cheap.
+  private PricedDraft beyondLuck(PricedDraft draft) {
+    Shortlist list = draft.list();
+    double most = Math.min(AFFORDABLE * budgets.cheapPairs(), budgets.heldPairs() / 2.0);
+    if (!draft.search().leavesMuch()
+        || !canGrow(draft)
+        || (double) list.pairs() / list.sample.rate() > most) {
+      return draft;
+    }
+    thorough = true;
+    return withOnly(draft.picks(), draw(list.segments, 1, list));
   }
 
   /// A household that two picks hold is paid for once, so an overlap loses only its score.

@@ -42,6 +42,11 @@ final class WorthSearch {
   /// They are also tried while a whole search takes no more than this.
   private static final long SPARE_WORK = 150_000;
 
+  /// So many worths past the first that is barred are tried too, in steps of this factor.
+  private static final int NEARBY_WORTHS = 6;
+
+  private static final double NEARBY_STEP = 1.02;
+
   /// Where the ceiling settles nothing, the yardstick's own runs get this much, for up to so many
   /// picks.
   private static final long YARDSTICK_WORK = 40_000_000;
@@ -97,12 +102,24 @@ final class WorthSearch {
     double late = Math.min(greedy.lateGain(money, best.gain()), greedy.open() - best.gain());
     fitsLate = late > LATE * best.gain();
     boolean isDear = greedy.work() - start > MORE_WORK;
-    boolean sure = isSure() || (isDear && !fitsLate && best.gain() >= (1 - DEAR_GAP) * ceiling);
+    boolean sure = isSure() || (isDear && !fitsLate && !leavesMuch());
     followYardstick(yardstick, sure ? start + SPARE_WORK : greedy.work() + allowance());
     long until = sure ? start + SPARE_WORK : greedy.work() + MORE_WORK;
     double least = Math.min(above.worth(), worths.middle());
     for (int i = 0; i < MORE_WORTHS && (greedy.work() < until || (i == 0 && isLoose())); i++) {
       var _ = run(least * StrictMath.pow(WORTH_STEP, i), money, /* barredByAny= */ false);
+    }
+    if (!sure && Double.isFinite(above.worth())) {
+      tryNearby();
+    }
+  }
+
+  /// On all pairs the budget may first bar a run at a slightly different worth, where the
+  /// yardstick's bisection then ends.
+  private void tryNearby() {
+    long until = greedy.work() + MORE_WORK;
+    for (int i = 1; i <= NEARBY_WORTHS && greedy.work() < until; i++) {
+      var _ = run(above.worth() * StrictMath.pow(NEARBY_STEP, i), money, /* barredByAny= */ false);
     }
   }
 
@@ -157,6 +174,11 @@ final class WorthSearch {
   /// Whether the best run is near the ceiling, as it is unless single picks are much of the budget.
   boolean isClose() {
     return best.gain() >= (1 - GAP) * ceiling;
+  }
+
+  /// Whether a luckier run may reach enough more to matter.
+  boolean leavesMuch() {
+    return best.gain() < (1 - DEAR_GAP) * ceiling;
   }
 
   /// Whether it is close, and every segment that matters had a part in the ceiling.
