@@ -363,6 +363,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Keys with figures ran voters out of memory](bugs/keys-with-figures-fill-a-voter.md)
 - [One late Raft packet made the leader forget added voters](bugs/late-raft-notice-takes-voters-back.md)
 - [On millions of small like segments, 80 planners wait over 30 s](bugs/like-segments-outlast-the-30-seconds.md)
+- [A plan with a budget missed the one worth that spends it well](bugs/narrow-range-of-worths.md)
 - [Lists of segments were read as raw lines](bugs/lists-of-segments-read-raw.md)
 - [A stream whose header came early lost its guards](bugs/lone-header-of-a-stream.md)
 - [One legal plan ended a gateway with a heap of 384 MiB](bugs/long-answer-fills-the-heap.md)
