@@ -21,3 +21,5 @@ On real nodes, with eight pairs of a large and a small load committed at once, t
 **Cost.** Beside a feed, adds wait while the shards catch up and give the sizes. The count of the load is kept from the first attempt.
 
 **Tests.** `ShrinkingTest.pairsThatComeJustBeforeTheCommitAreJudgedToo` and the five after it, and `ReplacerTest.segmentsThatGrowAfterTheyAreMeasuredAreStillGuarded` and the two after it.
+
+**An independent test of the second fix** starved one team's commit of a prefix with other teams' commits, which got it 503 after 30 s. A load with no prefix was taken to overlap every prefix, and a team that is never overtaken gets no turn. Such a load now overlaps only what its token covers (`ShrinkingTest.norDoesAnotherTeamsCommitHoldUpThatOfAPrefix`).

@@ -230,6 +230,28 @@ class ShrinkingTest extends WithStores {
     assertThat(attempts).hasValue(0);
   }
 
+  @Test
+  void norDoesAnotherTeamsCommitHoldUpThatOfAPrefix() {
+    server.machine.apply(Versioned.write(new Envelope(0, new Command.Found("first"))));
+    server.segmentSize = 1;
+    String acme = team("acme/");
+    String zenith = team("zenith/");
+    String own =
+        as(acme, "/v1/loads", "{'mode': 'replace', 'prefix': 'acme/'}").get("load").asString();
+    as(acme, "/v1/batches?load=" + own, rows("acme/1", 1));
+    String other = as(zenith, "/v1/loads", "{'mode': 'replace'}").get("load").asString();
+    as(zenith, "/v1/batches?load=" + other, rows("zenith/1", 1));
+    server.beforeAppend =
+        () -> {
+          server.beforeAppend = () -> {};
+          as(zenith, "/v1/loads/" + other + "/commit", "");
+          server.beforeAppend = laterAttempts::incrementAndGet;
+        };
+
+    as(acme, "/v1/loads/" + own + "/commit", "");
+    assertThat(laterAttempts).hasValue(0);
+  }
+
   private String team(String prefix) {
     String name = prefix.replace("/", "");
     String wanted =

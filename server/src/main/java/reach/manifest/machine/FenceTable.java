@@ -231,8 +231,11 @@ final class FenceTable {
 
   /// Whether the request's token and a lane's may change the same segment.
   private boolean meets(ChangeRequest request, String lane) {
-    Scope own = teams.getOrDefault(laneOf(request), Scope.ALL);
-    return !own.narrow(teams.getOrDefault(lane, Scope.ALL).prefixes()).isEmpty();
+    return !scopeOf(request).narrow(teams.getOrDefault(lane, Scope.ALL).prefixes()).isEmpty();
+  }
+
+  Scope scopeOf(ChangeRequest request) {
+    return teams.getOrDefault(laneOf(request), Scope.ALL);
   }
 
   private String laneOf(ChangeRequest request) {

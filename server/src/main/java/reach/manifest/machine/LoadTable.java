@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.ChangeLimits;
 import reach.base.Reason;
+import reach.base.Scope;
 import reach.base.Words;
 import reach.change.DistinctPairs;
 import reach.manifest.ChangeRequest;
@@ -56,13 +57,15 @@ final class LoadTable {
     }
 
     /// A commit also empties segments under its prefix, whose names the catalog does not know.
-    boolean mayAddTo(Open other) {
+    ///
+    /// @param scope that of the token that commits it, which covers all its segments
+    boolean mayAddTo(Open other, Scope scope) {
       String theirs = other.clientsPrefix();
       if (theirs == null) {
         return RoaringBitmap.intersects(segments, other.segments);
       }
       String own = clientsPrefix();
-      return own == null || own.startsWith(theirs) || theirs.startsWith(own);
+      return !(own == null ? scope : new Scope(List.of(own))).narrow(List.of(theirs)).isEmpty();
     }
 
     private @Nullable String clientsPrefix() {
@@ -180,10 +183,10 @@ final class LoadTable {
   }
 
   /// The open loads to whose segments this ending may add pairs. Call it before [#close].
-  List<Long> overlappedBy(ChangeRequest.CloseLoad closing) {
+  List<Long> overlappedBy(ChangeRequest.CloseLoad closing, Scope scope) {
     Open ending = requireNonNull(open.get(closing.load()));
     return open.entrySet().stream()
-        .filter(load -> closing.fate() == Fate.COMMITTED && ending.mayAddTo(load.getValue()))
+        .filter(load -> closing.fate() == Fate.COMMITTED && ending.mayAddTo(load.getValue(), scope))
         .map(Map.Entry::getKey)
         .toList();
   }

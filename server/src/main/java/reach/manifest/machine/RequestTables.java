@@ -149,7 +149,7 @@ record RequestTables(
       case ChangeRequest.OpenLoad opening -> loads.open(snapshot, opening.prefix(), nowMillis);
       case Stage stage -> loads.stage(stage, nowMillis);
       case ChangeRequest.CloseLoad closing -> {
-        fences.endLoad(closing.load(), loads.overlappedBy(closing));
+        fences.endLoad(closing.load(), loads.overlappedBy(closing, fences.scopeOf(request)));
         loads.close(closing, snapshot);
         note(request, closing.figure());
       }
