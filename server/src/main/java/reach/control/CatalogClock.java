@@ -2,16 +2,20 @@ package reach.control;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.manifest.Command;
 import reach.manifest.Progress;
+import reach.manifest.Token;
+import reach.manifest.View;
 import reach.manifest.client.ManifestClient;
 import reach.runtime.Host;
 import reach.runtime.Timing;
+import reach.wire.FormatLevel;
 
-/// Advances the catalog's time by what this node's monotonic clock measured. No wall clock is read,
-/// and a step is capped, so a jump cannot expire a pin or end a block's commit window much too
-/// early.
+/// Advances the catalog's time by what this node's monotonic clock measured. A step is capped, so a
+/// jump cannot expire a pin or end a block's commit window much too early. The wall clock only
+/// tells which tokens have expired, and each tick says that afresh.
 final class CatalogClock {
   static final Duration RECENT = Duration.ofSeconds(3);
 
@@ -32,13 +36,24 @@ final class CatalogClock {
   Progress tick(Deadline deadline) {
     long elapsed = (host.scheduler().clock().nanos() - seenAtNanos) / 1_000_000;
     long to = seenMillis + Math.min(elapsed, Timing.MAX_HEARTBEAT_GAP.toMillis());
-    var tick = new Command.Tick(seenMillis, to, host.config().pinSeconds());
+    var tick = new Command.Tick(seenMillis, to, host.config().pinSeconds(), tokensEndedMillis());
     Progress progress = manifest.submit(tick, deadline).progress();
     seenMillis = progress.timeMillis();
     seenAtNanos = host.scheduler().clock().nanos();
     seen.removeIf(old -> seenAtNanos - old.atNanos() >= ReplicaLag.LIMIT.toNanos());
     seen.add(new Seen(progress.snapshot(), seenAtNanos));
     return progress;
+  }
+
+  private @Nullable Long tokensEndedMillis() {
+    View view = manifest.layout().view();
+    return view.level() < FormatLevel.SECOND
+        ? null
+        : view.tokens().stream()
+            .filter(Token::hasExpired)
+            .map(Token::endMillis)
+            .max(Long::compare)
+            .orElse(null);
   }
 
   /// The oldest snapshot that a tick of the last few seconds saw.

@@ -68,7 +68,11 @@ public record Token(
   }
 
   public boolean hasExpired() {
-    return term != null && Instant.now().toEpochMilli() >= term.endMillis();
+    return Instant.now().toEpochMilli() >= endMillis();
+  }
+
+  public long endMillis() {
+    return term == null ? Long.MAX_VALUE : term.endMillis();
   }
 
   public Token withSecret(String secret) {

@@ -58,6 +58,7 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Expiry expiry,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable SortedMap<Long, String> loadPrefixes,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer pinSeconds,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long tokensEndedMillis,
       @JsonInclude(JsonInclude.Include.NON_NULL) FenceTable.@Nullable Stored lanes) {}
 
   /// Returns what encodes the log and the tables as they are now, whatever changes meanwhile.

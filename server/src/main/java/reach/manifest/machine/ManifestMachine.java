@@ -124,6 +124,9 @@ public final class ManifestMachine implements StateMachine {
   private Expiry expiry = Expiry.NONE;
   private @Nullable Integer pinSeconds;
 
+  /// That of the latest [Command.Tick].
+  private @Nullable Long tokensEndedMillis;
+
   /// The blocks that changed only settings, while the cluster had nothing else.
   private long settingsAlone;
 
@@ -400,8 +403,9 @@ public final class ManifestMachine implements StateMachine {
       case Command.ActivateSpec(int number, SketchSpec spec) -> {
         return Result.of(activate(number, spec, strict));
       }
-      case Command.Tick(long from, long to, int configured) -> {
+      case Command.Tick(long from, long to, int configured, var tokensEnded) -> {
         if (from == timeline.timeMillis() && to > from) {
+          tokensEndedMillis = tokensEnded;
           timeline =
               timeline.tick(to, log.snapshot(), Objects.requireNonNullElse(pinSeconds, configured));
           log.advanceTime(to);
@@ -589,10 +593,12 @@ public final class ManifestMachine implements StateMachine {
   /// A gateway's own check may be long past, if it was paused or its command was held up.
   private Verdict judgeBearer(ChangeRequest request) {
     String bearer = request.bearer();
+    long ended = Objects.requireNonNullElse(tokensEndedMillis, 0L);
     return bearer == null
-            || layout.view().tokens().stream().map(Token::sha256).anyMatch(bearer::equals)
+            || layout.view().tokens().stream()
+                .anyMatch(token -> token.sha256().equals(bearer) && token.endMillis() > ended)
         ? Verdict.NEW
-        : Verdict.refuse(Reason.UNAUTHENTICATED, "the token is revoked");
+        : Verdict.refuse(Reason.UNAUTHENTICATED, "the token is revoked, or has expired");
   }
 
   private Result judge(ChangeRequest request) {
@@ -810,6 +816,7 @@ public final class ManifestMachine implements StateMachine {
             expiry.equals(Expiry.NONE) ? null : expiry,
             requests.loads().prefixes(),
             pinSeconds,
+            tokensEndedMillis,
             requests.fences().stored());
     return new ManifestCheckpoint(fields, log, requests).capture();
   }
@@ -827,6 +834,7 @@ public final class ManifestMachine implements StateMachine {
     requests.fences().restore(saved.fields().lanes(), layout.view());
     timeline = saved.fields().timeline();
     pinSeconds = saved.fields().pinSeconds();
+    tokensEndedMillis = saved.fields().tokensEndedMillis();
     requests
         .loads()
         .restorePrefixes(Objects.requireNonNullElse(saved.fields().loadPrefixes(), Map.of()));

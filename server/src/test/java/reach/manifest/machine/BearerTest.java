@@ -17,9 +17,9 @@ import reach.manifest.Token;
 import reach.manifest.Verdict;
 import reach.runtime.Versioned;
 
-/// A command that a gateway sent for a valid token reaches the catalog after its revocation.
+/// A command that a gateway sent for a valid token reaches the catalog after its end.
 class BearerTest {
-  private static final Token TOKEN = new Token("ann", Token.Role.OPERATOR, "01");
+  private static final Token TOKEN = new Token("ann", Token.Role.OPERATOR, "01", null, new Token.Term(60, 500));
   private static final ChangeRequest ANNS = ChangeRequest.PLAIN.sentWith(TOKEN.sha256());
 
   private final ManifestMachine machine = new ManifestMachine(Configs.of(4, 4, 2));
@@ -40,6 +40,24 @@ class BearerTest {
         .extracting(Verdict::refused)
         .containsExactly(null, Reason.UNAUTHENTICATED);
     assertThat(machine.progress().snapshot()).isZero();
+  }
+
+  @Test
+  void itsBlockIsRejectedOnceATickSaysThatItHasExpired() {
+    apply(new Command.Tick(0, 1, 60, 500L));
+    machine.restore(machine.save());
+
+    assertThat(apply(commit).verdicts())
+        .extracting(Verdict::refused)
+        .containsExactly(null, Reason.UNAUTHENTICATED);
+  }
+
+  @Test
+  void aLeaderWhoseClockRanAheadEndsNoTokenForGood() {
+    apply(new Command.Tick(0, 1, 60, 500L));
+    apply(new Command.Tick(1, 2, 60, 499L));
+
+    assertThat(apply(commit).number()).isPositive();
   }
 
   @Test
