@@ -9,6 +9,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import reach.api.ReachRequest;
+import reach.api.Target;
 import reach.api.When;
 import reach.base.Deadline;
 import reach.base.Json;
@@ -37,6 +40,10 @@ final class Forwarder<Q, A> {
       this.solver = solver;
     }
 
+    private Refusal asGone() {
+      return new Refusal(Reason.SNAPSHOT_EXPIRED, String.valueOf(getMessage()));
+    }
+
     /// No earlier build runs once the format level is this one's.
     private boolean mayRunSomewhere() {
       return solver > SketchSpec.SOLVER_VERSION || FormatLevel.current() < FormatLevel.NEWEST;
@@ -59,6 +66,14 @@ final class Forwarder<Q, A> {
   /// When all gateways start together none is ready, and asking each for every query would cost
   /// seconds of cold handshakes and calls.
   static final int ASKED_WHILE_STARTING = 3;
+
+  static final String COUNT = "solver.count";
+
+  /// A ready gateway of any release refuses this count, where one that is starting replies with
+  /// nothing, just as if it lacked a solver.
+  private static final ReachRequest PROBE =
+      new ReachRequest(
+          List.of("any"), Target.EVERYONE, /* exact= */ true, new When(Long.MAX_VALUE, null, 1_000));
 
   private final Routes routes;
   private final String method;
@@ -124,7 +139,7 @@ final class Forwarder<Q, A> {
     if (sooner.isPresent()) {
       return sooner.get();
     }
-    while (true) {
+    for (boolean allWereReady = false; ; ) {
       try {
         return local.answer(request, arrival, deadline);
       } catch (OtherSolver lacking) {
@@ -134,24 +149,46 @@ final class Forwarder<Q, A> {
           return answer.get();
         }
         deadline.check("another gateway: " + lacking.getMessage());
-        if (when.snapshot() != null) {
-          throw refusalOfPin(lacking, silent);
+        if (when.snapshot() == null) {
+          routes.scheduler().pause(Timing.URGENT_PERIOD);
+          continue;
         }
-        routes.scheduler().pause(Timing.URGENT_PERIOD);
+        if (!lacking.mayRunSomewhere()) {
+          throw lacking.asGone();
+        }
+        refuseWhileAnyIsAwaited(lacking, silent::contains);
+        if (allWereReady) {
+          throw lacking.asGone();
+        }
+        refuseWhileAnyIsAwaited(lacking, gateway -> !isReady(gateway, token, deadline));
+        // One may have become ready since it was asked.
+        allWereReady = true;
       }
     }
   }
 
-  /// A pin is gone only if no gateway that may come back can have its solver.
-  private Refusal refusalOfPin(OtherSolver lacking, List<Member> silent) {
-    var undrained = routes.manifest.gateways().stream().map(Member::name).toList();
-    var awaited = silent.stream().map(Member::name).filter(undrained::contains).sorted().toList();
-    return awaited.isEmpty() || !lacking.mayRunSomewhere()
-        ? new Refusal(Reason.SNAPSHOT_EXPIRED, String.valueOf(lacking.getMessage()))
-        : new Refusal(
-            Reason.UNAVAILABLE,
-            "%s, but %s did not answer"
-                .formatted(lacking.getMessage(), String.join(", ", awaited)));
+  /// A pin is gone only if no gateway that may come back, or become ready, can have its solver.
+  private void refuseWhileAnyIsAwaited(OtherSolver lacking, Predicate<Member> isAwaited) {
+    List<String> awaited =
+        routes.manifest.gateways().stream()
+            .filter(gateway -> !gateway.name().equals(routes.self) && isAwaited.test(gateway))
+            .map(Member::name)
+            .sorted()
+            .toList();
+    if (!awaited.isEmpty()) {
+      throw new Refusal(
+          Reason.UNAVAILABLE,
+          "%s, but %s did not answer".formatted(lacking.getMessage(), String.join(", ", awaited)));
+    }
+  }
+
+  private boolean isReady(Member gateway, String token, Deadline deadline) {
+    var call = routes.transport.call(gateway.rpc(), COUNT, messageOf(PROBE, token), deadline);
+    try {
+      return endsWhileAlive(call, gateway) && Refusals.await(call).length > 0;
+    } finally {
+      call.cancel(false);
+    }
   }
 
   /// Asks them in a random order, which spreads the work.
@@ -175,7 +212,7 @@ final class Forwarder<Q, A> {
     return Optional.empty();
   }
 
-  private byte[] messageOf(Q request, String token) {
+  private byte[] messageOf(Object request, String token) {
     return Versioned.write(new Forwarded(Json.MAPPER.writeValueAsString(request), token));
   }
 

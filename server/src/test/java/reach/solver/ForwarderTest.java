@@ -4,14 +4,48 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import reach.api.ReachRequest;
+import reach.api.Target;
 import reach.api.When;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.sketch.SketchSpec;
 
 class ForwarderTest {
+  @Test
+  void aPinIsGoneOnlyOnceEveryGatewayIsReadyAndLacksItsSolver() {
+    try (var cluster = new GrowingCluster(2, 0)) {
+      Forwarder.Local<ReachRequest, String> lacking =
+          (request, _, _) -> {
+            throw Objects.equals(request.when().snapshot(), 1L)
+                ? new Forwarder.OtherSolver(1, SketchSpec.SOLVER_VERSION + 1)
+                : new Refusal(Reason.FUTURE_SNAPSHOT, "not yet");
+          };
+      var both =
+          cluster.gateways().stream()
+              .map(cluster::routesOf)
+              .map(at -> new Forwarder<>(at, Forwarder.COUNT, String.class, lacking, () -> true))
+              .toList();
+      var ready = new AtomicBoolean();
+      both.getLast().serve(ReachRequest.class, ready::get);
+      var count = new ReachRequest(List.of("a"), Target.EVERYONE, false, new When(1L, null, 30_000));
+      Supplier<String> pinned =
+          () -> both.getFirst().answer(count, count.when(), "", Deadline.after(Duration.ofSeconds(30)));
+
+      assertThat(catchThrowableOfType(Refusal.class, pinned::get).reason())
+          .isEqualTo(Reason.UNAVAILABLE);
+      ready.set(true);
+      assertThat(catchThrowableOfType(Refusal.class, pinned::get).reason())
+          .isEqualTo(Reason.SNAPSHOT_EXPIRED);
+    }
+  }
+
   @Test
   void aPinIsNotCalledGoneWhileTheGatewayWithItsSolverIsPaused() {
     try (var cluster = new GrowingCluster(2, 0)) {
