@@ -185,6 +185,10 @@ final class Idempotency {
             request(null, ChangeRequest.Kind.SETS), exchange::senderHasGone, turns::commit));
   }
 
+  TurnTaking turns() {
+    return turnTaking;
+  }
+
   /// Makes the change. If that is refused, the catalog has the last word.
   Saved settled(Supplier<Saved> change) {
     try {

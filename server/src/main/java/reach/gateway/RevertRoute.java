@@ -115,7 +115,7 @@ final class RevertRoute {
       }
       long number = load.open(opening);
       try {
-        load.fill(number, order.snapshot, work.pages);
+        idempotency.turns().once(() -> load.fill(number, order.snapshot, work.pages));
         return commit(number, order, work, exchange, idempotency);
       } catch (Refusal refusal) {
         if (refusal.reason() != Reason.CONFLICT

@@ -16,7 +16,8 @@ final class TurnTaking {
   private final Exchange exchange;
   private final boolean waits;
 
-  /// Spent on others' turns. Its own need not allow for that, or each would outlast the one before.
+  /// Spent on [work that is kept][#once], and on others' turns. Its own need not allow for that, or
+  /// each would outlast the one before.
   private long heldMillis;
 
   TurnTaking(ManifestClient manifest, Exchange exchange) {
@@ -32,6 +33,16 @@ final class TurnTaking {
   /// For a change that ends any turn in its way, as if it had waited that out.
   static TurnTaking urgent(ManifestClient manifest, Exchange exchange) {
     return new TurnTaking(manifest, exchange, false);
+  }
+
+  /// Does work that a repeat will find done.
+  void once(Runnable work) {
+    long startNanos = System.nanoTime();
+    try {
+      work.run();
+    } finally {
+      heldMillis += millisSince(startNanos);
+    }
   }
 
   <T> T commit(ChangeRequest request, Function<ChangeRequest, T> attempt, Deadline deadline) {

@@ -10,8 +10,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import reach.manifest.Bulletin;
-import reach.manifest.client.ManifestClient;
 
 class LargeChangesTest extends WithGateway {
   @Test
@@ -90,14 +88,6 @@ class LargeChangesTest extends WithGateway {
     leave(4_000);
     json(delete("a"), 200);
     json(delete("b"), 429);
-  }
-
-  private void leave(long replicaBytes) {
-    ManifestClient manifest = server.backend.manifest();
-    var room = new Bulletin.Room(0, 0, Long.MAX_VALUE, replicaBytes);
-    manifest.hear(
-        new Bulletin(
-            "n0", manifest.progress(), 0, List.of(), false, null, null, false, room, 0, null));
   }
 
   private HttpResponse<String> delete(String segment) {

@@ -2,11 +2,13 @@ package reach.gateway;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -90,6 +92,34 @@ class RevertsTest extends WithStores {
     assertThat(json(revert("k", TO_FIRST), 200).get("added").asInt()).isEqualTo(first.size());
     assertThat(pagesRead).hasValue(4);
     assertThat(contents(stores)).isEqualTo(first);
+  }
+
+  @Test
+  void aRevertThatTheDisksHaveNoRoomForStagesNothingAndItsRepeatWorksOnceTheyHave() throws IOException {
+    add("a/1,x\n");
+    add("a/1,y\n");
+    leave(0);
+
+    assertThat(json(revert("k", TO_FIRST), 503).toString()).contains("disks");
+    assertThat(snapshot()).isEqualTo(2);
+
+    leave(1_000);
+    json(revert("k", TO_FIRST), 200);
+    assertThat(contents(stores)).containsOnlyKeys(Pair.of("a/1", "x"));
+  }
+
+  @Test
+  void anOvertakenRevertsTurnDoesNotAllowForFillingItsLoadAgain() {
+    add("a/1,x\n");
+    var filling = Duration.ofMillis(300);
+    beforePage(_ -> await().pollDelay(filling).until(() -> true));
+    var stale = keyed("k", "/v1/reverts", TO_FIRST).header("Reach-Fence", "seen=0, began=0, overtaken=0");
+
+    long start = System.nanoTime();
+    problem(server.send(stale), 412);
+    Duration inAll = Duration.ofNanos(System.nanoTime() - start);
+
+    assertThat(server.waiters.getLast().tookMillis()).isLessThanOrEqualTo(inAll.minus(filling).toMillis());
   }
 
   private void stopARevertJustBeforeItsCommit() {

@@ -2,9 +2,12 @@ package reach.gateway;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import reach.manifest.Bulletin;
+import reach.manifest.client.ManifestClient;
 
 /// Gives each test a gateway of its own.
 abstract class WithGateway {
@@ -23,5 +26,14 @@ abstract class WithGateway {
   @AfterEach
   final void stop() {
     server.close();
+  }
+
+  /// Tells the gateway how much disk each replica has left.
+  void leave(long replicaBytes) {
+    ManifestClient manifest = server.backend.manifest();
+    var room = new Bulletin.Room(0, 0, Long.MAX_VALUE, replicaBytes);
+    manifest.hear(
+        new Bulletin(
+            "n0", manifest.progress(), 0, List.of(), false, null, null, false, room, 0, null));
   }
 }
