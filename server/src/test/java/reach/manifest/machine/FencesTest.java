@@ -205,6 +205,28 @@ class FencesTest {
     assertThat(commit(change(ADDS, new Fence(mark(), mark(), 0)))).isEqualTo(Verdict.NEW);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void noRepeatIsMadeTwiceAsHoursPass(int seed) {
+    var random = new Random(seed);
+    List<ChangeRequest> made = new ArrayList<>();
+    List<Long> began = new ArrayList<>();
+    List<Verdict> repeats = new ArrayList<>();
+    for (int step = 0; step < 100; step++) {
+      began.add(mark());
+      made.add(change(random.nextBoolean() ? ADDS : REMOVES, new Fence(mark(), mark(), 0)));
+      assertThat(commit(made.getLast())).isEqualTo(Verdict.NEW);
+      long now = machine.progress().timeMillis();
+      apply(new Command.Tick(now, now + random.nextLong(KeyTable.USUAL_MILLIS * 5 / 4), 60));
+      int earlier = Math.max(0, step - random.nextInt(4));
+      repeats.add(commit(made.get(earlier).behind(new Fence(mark(), began.get(earlier), 1))));
+    }
+    assertThat(repeats)
+        .allMatch(repeat -> repeat.firstSnapshot() > 0 || repeat.refused() == Reason.KEY_EXPIRED)
+        .extracting(Verdict::refused)
+        .contains(null, Reason.KEY_EXPIRED);
+  }
+
   @Test
   void aMarkOfAnotherClusterIsBarred() {
     assertThat(isBarred(ADDS, 5, 0)).isTrue();
