@@ -132,8 +132,8 @@ public sealed interface Command {
   /// monotonic clock, starting after it saw `fromMillis`. This expires pins and bars old blocks.
   ///
   /// @param pinSeconds the sender's own pin period, which holds until one is set for the cluster
-  /// @param tokensEndedMillis the latest end of a token that has expired by the sender's wall clock.
-  ///   Absent if none has, and below format level 8.
+  /// @param tokensEndedMillis the latest end of a token that has expired by the sender's wall
+  ///   clock. Absent if none has, and below format level 8.
   record Tick(
       long fromMillis,
       long toMillis,

@@ -1,12 +1,17 @@
 package reach.shard;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reach.store.DayDigest;
 import reach.store.Store;
 
@@ -15,6 +20,10 @@ import reach.store.Store;
 final class Comparison {
   /// The segments from `first` through `last`.
   record Range(int group, long snapshot, int first, int last) {
+    static Range empty(int group, long snapshot) {
+      return new Range(group, snapshot, 0, -1);
+    }
+
     DayDigest digestIn(Store store) throws IOException {
       return store.digest(snapshot, first, last);
     }
@@ -26,6 +35,12 @@ final class Comparison {
 
   /// Those of the others in their order, and then its own.
   private volatile List<DayDigest> sums;
+
+  /// The places in [#sums] of the copies that one segment has shown to be harmed.
+  private final Set<Integer> refuted = new HashSet<>();
+
+  /// The last segments of the ranges that are being split, nearest first.
+  private final Deque<Integer> ends = new ArrayDeque<>();
 
   private volatile int compared = -1;
 
@@ -40,15 +55,35 @@ final class Comparison {
   void step(Store store) throws IOException {
     // No copy reads its lists in vain while another is down.
     for (var other : others) {
-      var _ = other.apply(new Range(group, store.applied(), 0, -1));
+      var _ = other.apply(Range.empty(group, store.applied()));
     }
     int first = compared + 1;
-    var range = new Range(group, store.applied(), first, store.lastSegmentWithin(first, stepPairs));
+    int last = ends.isEmpty() ? store.lastSegmentWithin(first, stepPairs) : ends.element();
+    var range = new Range(group, store.applied(), first, last);
     List<DayDigest> given = new ArrayList<>();
     others.forEach(other -> given.add(other.apply(range)));
     given.add(range.digestIn(store));
+    List<Integer> suspects =
+        unrefuted()
+            .filter(i -> given.stream().anyMatch(other -> other.refutes(given.get(i))))
+            .toList();
+    if (!suspects.isEmpty() && first < last) {
+      ends.push(middleOf(first, last));
+      return;
+    }
+    refuted.addAll(suspects);
+    ends.poll();
     sums = IntStream.range(0, given.size()).mapToObj(i -> sums.get(i).plus(given.get(i))).toList();
     compared = range.last;
+  }
+
+  /// The last range goes far beyond any segment, so it is cut much earlier.
+  private static int middleOf(int first, int last) {
+    return (int) Math.min((first + last) >>> 1, 16L * first + 1_024);
+  }
+
+  private Stream<Integer> unrefuted() {
+    return IntStream.range(0, sums.size()).boxed().filter(i -> !refuted.contains(i));
   }
 
   boolean isDone() {
@@ -63,7 +98,7 @@ final class Comparison {
 
   /// The place among the others of the one that this copy must give way to.
   OptionalInt sounder() {
-    DayDigest soundest = DayDigest.soundestOf(sums);
+    DayDigest soundest = DayDigest.soundestOf(sums, unrefuted().map(sums::get).toList());
     return isDone() && soundest.differsFrom(sums.getLast())
         ? OptionalInt.of(sums.indexOf(soundest))
         : OptionalInt.empty();

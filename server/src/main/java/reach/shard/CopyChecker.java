@@ -1,12 +1,16 @@
 package reach.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -48,6 +52,10 @@ final class CopyChecker {
   /// How many steps in a row each has had refused.
   private final Map<Pairing, Integer> refused = new ConcurrentHashMap<>();
 
+  /// The peers that kept a step waiting in vain, each with its latest probe. No step waits for them
+  /// again until one is answered.
+  private final Map<Member, CompletableFuture<byte[]>> stalled = new ConcurrentHashMap<>();
+
   private int turns;
 
   CopyChecker(ShardContext node, Replicas replicas) {
@@ -75,7 +83,7 @@ final class CopyChecker {
   boolean isInDoubt() {
     boolean upgraded = FormatLevel.current() >= FormatLevel.SECOND;
     return pairings()
-        .filter(each -> refused.getOrDefault(each, 0) < MOST_REFUSALS)
+        .filter(each -> refused.getOrDefault(each, 0) < MOST_REFUSALS && !isStalled(each))
         .map(this::comparisonOf)
         .anyMatch(comparison -> comparison.differs() || !(upgraded || comparison.isDone()));
   }
@@ -85,7 +93,9 @@ final class CopyChecker {
     List<Pairing> all = pairings().toList();
     comparisons.keySet().retainAll(all);
     refused.keySet().retainAll(all);
-    List<Pairing> open = all.stream().filter(each -> !comparisonOf(each).isDone()).toList();
+    stalled.keySet().forEach(peer -> probe(peer, all));
+    List<Pairing> open =
+        all.stream().filter(each -> !comparisonOf(each).isDone() && !isStalled(each)).toList();
     if (open.isEmpty()) {
       return Timing.CHECK_PERIOD;
     }
@@ -113,6 +123,24 @@ final class CopyChecker {
     }
     long tookNanos = host.scheduler().clock().nanos() - startNanos;
     return Duration.ofNanos(Math.min(REST_TO_WORK * tookNanos, LONGEST_REST.toNanos()));
+  }
+
+  private boolean isStalled(Pairing pairing) {
+    return pairing.peers.stream().anyMatch(stalled::containsKey);
+  }
+
+  private void probe(Member peer, List<Pairing> all) {
+    List<Pairing> shared = all.stream().filter(each -> each.peers.contains(peer)).toList();
+    Future.State last = requireNonNull(stalled.get(peer)).state();
+    if (shared.isEmpty() || last == Future.State.SUCCESS) {
+      stalled.remove(peer);
+    } else if (last != Future.State.RUNNING) {
+      // It may refuse one group for good.
+      var any =
+          shared.get(Math.floorMod(host.scheduler().drawLot(), shared.size())).replica.claim();
+      var range = Comparison.Range.empty(any.group(), any.applied());
+      stalled.put(peer, call(peer, range, host.scheduler().after(Timing.LONG_TIMEOUT)));
+    }
   }
 
   private Stream<Pairing> pairings() {
@@ -155,7 +183,19 @@ final class CopyChecker {
 
   private DayDigest ask(Member peer, Comparison.Range range) {
     Deadline deadline = host.scheduler().after(Timing.LONG_TIMEOUT);
-    var reply = host.transport().call(peer.rpc(), METHOD, Versioned.write(range), deadline);
-    return Versioned.read(host.scheduler().get(reply, deadline, peer.name()), DayDigest.class);
+    Deadline prompt = host.scheduler().after(Timing.BRIEF_TIMEOUT);
+    var reply = call(peer, range, deadline);
+    try {
+      return Versioned.read(host.scheduler().get(reply, deadline, peer.name()), DayDigest.class);
+    } catch (Refusal refusal) {
+      if (prompt.passed()) {
+        stalled.put(peer, reply);
+      }
+      throw refusal;
+    }
+  }
+
+  private CompletableFuture<byte[]> call(Member peer, Comparison.Range range, Deadline deadline) {
+    return host.transport().call(peer.rpc(), METHOD, Versioned.write(range), deadline);
   }
 }

@@ -73,7 +73,10 @@ final class Forwarder<Q, A> {
   /// nothing, just as if it lacked a solver.
   private static final ReachRequest PROBE =
       new ReachRequest(
-          List.of("any"), Target.EVERYONE, /* exact= */ true, new When(Long.MAX_VALUE, null, 1_000));
+          List.of("any"),
+          Target.EVERYONE,
+          /* exact= */ true,
+          new When(Long.MAX_VALUE, null, 1_000));
 
   private final Routes routes;
   private final String method;

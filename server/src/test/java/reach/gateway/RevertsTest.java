@@ -95,7 +95,8 @@ class RevertsTest extends WithStores {
   }
 
   @Test
-  void aRevertThatTheDisksHaveNoRoomForStagesNothingAndItsRepeatWorksOnceTheyHave() throws IOException {
+  void aRevertThatTheDisksHaveNoRoomForStagesNothingAndItsRepeatWorksOnceTheyHave()
+      throws IOException {
     add("a/1,x\n");
     add("a/1,y\n");
     leave(0);
@@ -113,13 +114,15 @@ class RevertsTest extends WithStores {
     add("a/1,x\n");
     var filling = Duration.ofMillis(300);
     beforePage(_ -> await().pollDelay(filling).until(() -> true));
-    var stale = keyed("k", "/v1/reverts", TO_FIRST).header("Reach-Fence", "seen=0, began=0, overtaken=0");
+    var stale =
+        keyed("k", "/v1/reverts", TO_FIRST).header("Reach-Fence", "seen=0, began=0, overtaken=0");
 
     long start = System.nanoTime();
     problem(server.send(stale), 412);
     Duration inAll = Duration.ofNanos(System.nanoTime() - start);
 
-    assertThat(server.waiters.getLast().tookMillis()).isLessThanOrEqualTo(inAll.minus(filling).toMillis());
+    assertThat(server.waiters.getLast().tookMillis())
+        .isLessThanOrEqualTo(inAll.minus(filling).toMillis());
   }
 
   private void stopARevertJustBeforeItsCommit() {

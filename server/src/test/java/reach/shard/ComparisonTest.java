@@ -72,6 +72,48 @@ class ComparisonTest {
   }
 
   @Test
+  void aRevertOfAnotherSegmentIsNoEvidenceForAHarmedCopy() throws IOException {
+    try (Store sound = reverted("sound");
+        Store harmed = reverted("harmed")) {
+      apply(sound);
+      apply(harmed, new Change.Redate(Days.NONE, REVERTED));
+      var other = RoaringBitmap.bitmapOf(REVERTED.first() + 1);
+      for (Store store : List.of(sound, harmed)) {
+        apply(store, new Change.Expire(DAY + 31, 30, REVERTED));
+        var batch = new PairBatch();
+        IntStream.range(0, 400).forEach(i -> batch.add(Household.of("h" + i), other.first()));
+        for (long load : new long[] {Change.Pairs.LIVE, LOAD + 1}) {
+          store.apply(List.of(batch.slices(new Sharding(1, 1), load, DAY + 31)[0]));
+        }
+        apply(store, new Change.Redate(Days.NONE, other), new Change.Commit(LOAD + 1, DAY, other));
+      }
+      do {
+        sound.flush();
+      } while (sound.compact(sound.applied()));
+
+      assertThat(givesWayInOneRange(sound, harmed, sound)).isFalse();
+      assertThat(givesWayInOneRange(harmed, sound, sound)).isTrue();
+    }
+  }
+
+  @Test
+  void twoCopiesThatHideTheirDaysDoNotOutvoteOneThatReadsThem() throws IOException {
+    try (Store sound = reverted("sound")) {
+      Function<Comparison.Range, DayDigest> hiding =
+          range -> {
+            DayDigest own = Uncheck.get(() -> range.digestIn(sound));
+            long hidden = own.exposed().values().stream().mapToLong(Long::longValue).sum();
+            return new DayDigest(own.byDay(), own.exposed(), hidden, own.hash() + hidden);
+          };
+      var comparison = new Comparison(0, 50_000, List.of(hiding, hiding));
+      finish(comparison, sound);
+
+      assertThat(comparison.differs()).isTrue();
+      assertThat(comparison.sounder()).isEmpty();
+    }
+  }
+
+  @Test
   void twoCopiesThatLostTheRenewalsOfSeveralDaysDoNotOutvoteASoundOne() throws IOException {
     assertRenewalsOutlastAMajority(2);
   }
@@ -133,15 +175,30 @@ class ComparisonTest {
   }
 
   private static boolean givesWay(Store own, Store... others) throws IOException {
+    Comparison comparison = comparisonWith(50_000, others);
+    assertThat(finish(comparison, own)).isGreaterThan(3);
+    return comparison.sounder().isPresent();
+  }
+
+  private static boolean givesWayInOneRange(Store own, Store... others) throws IOException {
+    Comparison comparison = comparisonWith(Long.MAX_VALUE, others);
+    finish(comparison, own);
+    return comparison.sounder().isPresent();
+  }
+
+  private static Comparison comparisonWith(long stepPairs, Store... others) {
     Function<Store, Function<Comparison.Range, DayDigest>> asking =
         other -> range -> Uncheck.get(() -> range.digestIn(other));
-    var comparison = new Comparison(0, 50_000, Stream.of(others).map(asking).toList());
+    return new Comparison(0, stepPairs, Stream.of(others).map(asking).toList());
+  }
+
+  /// Returns how many steps it took.
+  private static int finish(Comparison comparison, Store own) throws IOException {
     int steps = 0;
     for (; !comparison.isDone(); steps++) {
       comparison.step(own);
     }
-    assertThat(steps).isGreaterThan(3);
-    return comparison.sounder().isPresent();
+    return steps;
   }
 
   /// As a gateway of 0.7.0 reverted it. Half of the segment is a day younger.

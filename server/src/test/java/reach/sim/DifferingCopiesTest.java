@@ -3,6 +3,7 @@ package reach.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.sim.ScenarioTest.play;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import reach.manifest.ClusterStatus;
 import reach.sim.Cluster.Shape;
@@ -34,6 +35,33 @@ class DifferingCopiesTest {
           cluster.holders(0).subList(1, 3).forEach(peer -> peer.givesDigests = false);
           cluster.await("health", () -> cluster.status().healthy());
         });
+  }
+
+  @Test
+  void aPausedPeerIsWaitedForOnceAndComparedWhenItGoesOn() {
+    play(
+        new Shape(6, 3, 3, 3, 1, 8, 6),
+        cluster -> {
+          cluster.await("truncation", () -> !cluster.progress().logIsWhole());
+          SimNode paused = cluster.holders(0).getFirst();
+          SimNode harmed = cluster.holders(0).get(1);
+          paused.process.freeze(Duration.ofSeconds(50));
+          harmed.kill();
+          harmed.undatedPairs = 1;
+          harmed.start();
+
+          cluster.passSeconds(40);
+          assertThat(cluster.status().nodes())
+              .extracting(ClusterStatus.Node::converting)
+              .containsOnlyNulls();
+
+          int offers = offersIn(cluster);
+          cluster.await("a rebuild", () -> offersIn(cluster) > offers);
+        });
+  }
+
+  private static int offersIn(Cluster cluster) {
+    return cluster.holders(0).stream().mapToInt(holder -> holder.offers).sum();
   }
 
   @Test

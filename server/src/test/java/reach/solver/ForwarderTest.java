@@ -34,9 +34,12 @@ class ForwarderTest {
               .toList();
       var ready = new AtomicBoolean();
       both.getLast().serve(ReachRequest.class, ready::get);
-      var count = new ReachRequest(List.of("a"), Target.EVERYONE, false, new When(1L, null, 30_000));
+      var count =
+          new ReachRequest(List.of("a"), Target.EVERYONE, false, new When(1L, null, 30_000));
       Supplier<String> pinned =
-          () -> both.getFirst().answer(count, count.when(), "", Deadline.after(Duration.ofSeconds(30)));
+          () ->
+              both.getFirst()
+                  .answer(count, count.when(), "", Deadline.after(Duration.ofSeconds(30)));
 
       assertThat(catchThrowableOfType(Refusal.class, pinned::get).reason())
           .isEqualTo(Reason.UNAVAILABLE);

@@ -12,7 +12,7 @@ import reach.change.Days;
 /// Release 0.7.0 harmed days in two ways. After a revert it could drop them, and a sweep then dated
 /// the pairs anew. After a mend it could fall back to older ones, and the pairs expired early. A
 /// sound copy beside the first kind of harm looks just like the second kind beside a sound copy. So
-/// [evidence][#hasDaysDroppedBy] decides first, then a majority, and then whose pairs last longest.
+/// [evidence][#refutes] decides first, then a majority, and then whose pairs last longest.
 ///
 /// @param byDay how many pairs have each day, or would if 0.7.0 had not hidden it
 /// @param exposed those among them that are [exposed][reach.store.days.DayLookup#exposedDay]. It
@@ -43,11 +43,9 @@ public record DayDigest(
   }
 
   /// The copy that the others should be made from. It does not depend on their order.
-  public static DayDigest soundestOf(List<DayDigest> all) {
-    List<DayDigest> unrefuted =
-        all.stream()
-            .filter(each -> all.stream().noneMatch(other -> other.hasDaysDroppedBy(each)))
-            .toList();
+  ///
+  /// @param unrefuted those that no other [refutes][#refutes] in any segment
+  public static DayDigest soundestOf(List<DayDigest> all, List<DayDigest> unrefuted) {
     DayDigest longest = Collections.max(unrefuted.isEmpty() ? all : unrefuted, BY_WHAT_LASTS);
     return unrefuted.stream()
         .filter(each -> 2 * all.stream().filter(each::differsFrom).count() < all.size())
@@ -66,6 +64,15 @@ public record DayDigest(
             .filter(day -> day > lacking && exceeds(byDay, other.byDay, day))
             .count()
         > 1;
+  }
+
+  /// Whether it shows that the other is harmed. That is proof only between digests of one segment.
+  public boolean refutes(DayDigest other) {
+    return hasDaysDroppedBy(other) || (undated < other.undated && hidden() < other.hidden());
+  }
+
+  private long hidden() {
+    return undated - byDay.getOrDefault(Days.NONE, 0L);
   }
 
   /// Whether it still has a day as a revert left it, and the other has fewer pairs of that day.

@@ -19,7 +19,8 @@ import reach.runtime.Versioned;
 
 /// A command that a gateway sent for a valid token reaches the catalog after its end.
 class BearerTest {
-  private static final Token TOKEN = new Token("ann", Token.Role.OPERATOR, "01", null, new Token.Term(60, 500));
+  private static final Token TOKEN =
+      new Token("ann", Token.Role.OPERATOR, "01", null, new Token.Term(60, 500));
   private static final ChangeRequest ANNS = ChangeRequest.PLAIN.sentWith(TOKEN.sha256());
 
   private final ManifestMachine machine = new ManifestMachine(Configs.of(4, 4, 2));
