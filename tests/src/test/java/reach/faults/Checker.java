@@ -45,7 +45,7 @@ final class Checker {
     Tokens.check(only(Event.TokenCall.class, events), verdict);
     checkSpecs(Stream.concat(answers.stream(), changes.answers().stream()).toList(), verdict);
     changes.check(start.dataset().changing(), order, verdict);
-    Waits.check(everyCall, only(Event.Fault.class, events), order::findsNoSolver, verdict);
+    Waits.check(everyCall, only(Event.Fault.class, events), order::awaitsItsSolver, verdict);
 
     DetailWorkload.check(events, verdict);
     checkBackups(events, order, verdict);

@@ -17,10 +17,12 @@ final class SnapshotOrder {
   private final NavigableMap<Long, Long> oldestByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
   private final List<Event.Roll> rolls;
+  private final List<Event.Fault> faults;
   private final RunningSolvers solvers;
 
   SnapshotOrder(List<Call> calls, List<Event> events) {
     rolls = Checker.only(Event.Roll.class, events);
+    faults = Checker.only(Event.Fault.class, events);
     solvers = new RunningSolvers(events);
     for (Upgrade upgrade : Checker.only(Upgrade.class, events)) {
       calls.stream()
@@ -61,8 +63,16 @@ final class SnapshotOrder {
                         && pinned <= newestByTime.floorEntry(roll.end()).getValue());
   }
 
+  /// Whether a pin got 503 while a gateway with its solver may have been away.
+  boolean awaitsItsSolver(Call call) {
+    return findsNoSolver(call)
+        && (faults.stream().anyMatch(fault -> fault.overlaps(call))
+            || rolls.stream()
+                .anyMatch(roll -> call.end() > roll.start() && call.start() < roll.end()));
+  }
+
   /// Whether a pin was refused for want of a solver that may indeed have been out of reach.
-  boolean findsNoSolver(Call call) {
+  private boolean findsNoSolver(Call call) {
     Long pinned = call.question() == null ? null : call.question().snapshot();
     Reply reply = call.reply();
     return (reply.status() == 410 || reply.status() == 503)

@@ -65,9 +65,14 @@ class SnapshotOrderTest {
     Reply reply = Reply.problem(410, "it needs solver version " + solver);
     Call denied = new Call(Kind.ASK, gateway, time, time + 1, -1, plan, reply);
     Verdict verdict = new Verdict();
-    new SnapshotOrder(List.of(answer(50, 5), answer(450, 9), denied), events)
-        .check(denied, verdict);
+    var order = new SnapshotOrder(List.of(answer(50, 5), answer(450, 9), denied), events);
+    order.check(denied, verdict);
     assertThat(verdict.broken().contains(Promise.SNAPSHOTS)).isEqualTo(broken);
+
+    Reply later = Reply.problem(503, "it needs solver version " + solver);
+    assertThat(order.awaitsItsSolver(new Call(Kind.ASK, gateway, time, time + 1, -1, plan, later)))
+        .as("a 503 is excused likewise, but never after the roll")
+        .isEqualTo(!broken && time < 400);
   }
 
   private static Call answer(long time, long snapshot) {
