@@ -13,3 +13,4 @@
 **Tests.** `RestoreTest.settingsBarNoRestoreAndAPinPeriodThatWasSetStays` and `BackupPlaceIT.aRestoreBringsThePinPeriodAndNamesARuleThatItReplaces`.
 
 **An independent test of the operator's tools** found that a period given to `up` or `configure` did not count as set, since only the nodes' files have it. A restore replaced it, and a backup left it out. Any period there but the default now counts. `BackupPlaceIT.aPinPeriodThatWasGivenAtTheStartCountsAsSet` shows both.
+A second test noted that `up --pin-seconds 3600` writes the same files as the default, so a restore still replaces it. `rollout --pin-seconds 3600` keeps it.
