@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.Scope;
 import reach.cluster.Secrets;
 import reach.gateway.JsonBody.Fields;
 import reach.manifest.Command;
@@ -55,8 +56,9 @@ record FeedRoutes(Backend backend) {
   private static String feed(Exchange exchange) {
     String name = exchange.context().pathParam("name");
     requireWord("a feed's name", name);
-    var prefixes = new TreeSet<>(exchange.caller().scope().prefixes());
-    return Secrets.derive(name, String.join("\n", prefixes));
+    Scope scope = exchange.caller().scope();
+    String team = Secrets.derive("feeds", String.join("\n", new TreeSet<>(scope.prefixes())));
+    return scope.isAll() ? name : team + "/" + name;
   }
 
   private static void requireWord(String what, String word) {

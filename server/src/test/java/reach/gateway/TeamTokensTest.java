@@ -197,6 +197,19 @@ class TeamTokensTest extends WithGateway {
   }
 
   @Test
+  void oneTeamCannotUseUpTheFeeds() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    String token = team("producer");
+    String signs = "{'signs':['a']}";
+    for (int feed = 0; feed < 100; feed++) {
+      json(call("POST /v1/feeds/f" + feed, token, signs), 200);
+    }
+    problem(call("POST /v1/feeds/more", team("producer"), signs), 413);
+    json(call("POST /v1/feeds/f0", token, signs), 200);
+    json(call("POST /v1/feeds/more", issue("other", "producer", ",'prefixes':['b/']"), signs), 200);
+  }
+
+  @Test
   void aTeamsKeysAreItsOwn() {
     List<String> tokens = List.of(TestGateway.TOKEN, team("producer"), team("producer"));
     List<JsonNode> answers = new ArrayList<>();
