@@ -3,7 +3,9 @@ package reach.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -29,6 +31,10 @@ final class SwapGuard implements BatchCsv.Sink {
   private static final int ROWS_PER_SAMPLE = 61;
 
   private static final int MANY_NEW_SEGMENTS = 16;
+
+  /// As many as the sample stands for if no two rows share a segment.
+  private static final int MANY_PEOPLE = (MANY_NEW_SEGMENTS - 1) * ROWS_PER_SAMPLE;
+
   private static final double SWAPPED_SHARE = 0.9;
   private static final String REMEDY =
       "if they are meant, add many_segments=true to the request, or --many-segments to `reach load`";
@@ -44,6 +50,11 @@ final class SwapGuard implements BatchCsv.Sink {
   private final Scope scope;
   private final BatchCsv.Sink next;
   private final List<Row> newRows = new ArrayList<>();
+
+  /// The segments from the first on that is sampled and looks like a person, until they are many. A
+  /// sample cannot tell 20 large segments from a thousand small ones.
+  private final Set<String> people = new HashSet<>();
+
   private int rowsToSkip;
   private int sampledRows;
 
@@ -70,6 +81,9 @@ final class SwapGuard implements BatchCsv.Sink {
       sample(
           new String(bytes, segment, segmentLength, UTF_8),
           new String(bytes, household, householdLength, UTF_8));
+    }
+    if (!people.isEmpty() && people.size() < MANY_PEOPLE) {
+      people.add(new String(bytes, segment, segmentLength, UTF_8));
     }
     next.row(bytes, segment, segmentLength, household, householdLength, removes);
   }
@@ -113,6 +127,9 @@ final class SwapGuard implements BatchCsv.Sink {
     sampledRows++;
     if (names.find(segment) < 0) {
       newRows.add(new Row(segment, household));
+      if (people.isEmpty() && isPersonAndName(segment, household)) {
+        people.add(segment);
+      }
     }
   }
 
@@ -128,9 +145,12 @@ final class SwapGuard implements BatchCsv.Sink {
             && scope.covers(household)
             && names.find(household) >= 0;
     boolean onlyHouseholdIsPath = household.contains("/") && !newSegment.contains("/");
-    boolean householdIsName = NAME.matcher(household).matches();
     return knownSegment
         || (onlyHouseholdIsPath && names.size() >= FEW_SEGMENTS)
-        || (householdIsName && OF_A_PERSON.matcher(newSegment).matches());
+        || (people.size() >= MANY_PEOPLE && isPersonAndName(newSegment, household));
+  }
+
+  private static boolean isPersonAndName(String segment, String household) {
+    return OF_A_PERSON.matcher(segment).matches() && NAME.matcher(household).matches();
   }
 }

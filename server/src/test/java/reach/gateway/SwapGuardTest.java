@@ -35,6 +35,14 @@ class SwapGuardTest {
   }
 
   @Test
+  void segmentsThatAreUuidsLookLikeHouseholdsOnlyByTheThousand() throws IOException {
+    String pair = "123e4567-e89b-12d3-a456-%012x,crm/%d";
+    assertThat(refusal(10, row -> pair.formatted(row / 250, row))).isEmpty();
+    assertThat(refusal(10, row -> pair.formatted(row % 500, row))).isEmpty();
+    assertThat(refusal(10, row -> pair.formatted(row / 5, row % 5))).contains("swapped");
+  }
+
+  @Test
   void fullClusterRefusesOnlyBatchesOfManyNewSegments() throws IOException {
     int full = SwapGuard.USUAL_SEGMENTS;
     assertThat(refusal(full, row -> "s" + row + ",h1")).contains("45,000,000 segments");
