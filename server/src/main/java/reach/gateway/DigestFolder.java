@@ -46,7 +46,7 @@ final class DigestFolder {
 
   /// @param lastRead the settings as this gateway last read them
   /// @param readSettings asks the catalog. That is needed only for a digest of a length that
-  ///   `lastRead` does not list, or one that it refuses.
+  ///   `lastRead` does not list, one that it refuses, or one that may meet its Base64 form.
   DigestFolder(boolean verbatim, DigestSettings lastRead, Supplier<DigestSettings> readSettings) {
     this.verbatim = verbatim;
     this.readSettings = readSettings;
@@ -141,7 +141,8 @@ final class DigestFolder {
 
   /// The case into which such IDs are folded, or 0 if they are hashed as written.
   private int choose(int length, int written) {
-    if (!settingsAreFresh && (!settings.lists(length) || refuses(length, written))) {
+    if (!settingsAreFresh
+        && (!settings.lists(length) || refuses(length, written) || watchesBase64(length))) {
       settings = readSettings.get();
       settingsAreFresh = true;
     }
@@ -164,6 +165,13 @@ final class DigestFolder {
     }
     folded |= (long) target << DigestCases.shiftOf(length);
     return target;
+  }
+
+  /// Only the catalog knows whether another gateway has begun to add digests in Base64.
+  private boolean watchesBase64(int length) {
+    return DigestCases.isHashLength(length)
+        && !settings.lists(BASE64)
+        && FormatLevel.current() >= FormatLevel.SECOND;
   }
 
   private boolean refuses(int length, int written) {

@@ -11,7 +11,6 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -28,7 +27,6 @@ import reach.api.BatchOption;
 import reach.api.DigestSettings;
 import reach.api.Headers;
 import reach.base.Deadline;
-import reach.base.DigestCases;
 import reach.base.IdRules;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -68,7 +66,6 @@ final class Ingest {
           .toArray(String[]::new);
 
   private static final int UNREAD = -1;
-  private static final Duration SETTINGS_TIME = Duration.ofSeconds(30);
   private static final Duration LOOKING_TIME = Duration.ofSeconds(3);
 
   /// What curl and Python's urllib call a body that their user has not labelled.
@@ -101,9 +98,6 @@ final class Ingest {
 
   /// As last read. The catalog refuses a batch that was folded by outdated ones.
   private volatile DigestSettings digestSettings = DigestSettings.NEW;
-
-  /// Nothing else tells a gateway that another has begun to add digests in Base64.
-  private volatile Deadline settingsDue = Deadline.after(SETTINGS_TIME);
 
   record Receipt(long snapshot, int pairs, long expired) {}
 
@@ -273,9 +267,7 @@ final class Ingest {
         };
     var digests =
         new DigestFolder(
-            rules == null,
-            settingsDue.passed() ? DigestSettings.NEW : digestSettings,
-            () -> turn.aside(() -> readDigestSettings(exchange)));
+            rules == null, digestSettings, () -> turn.aside(() -> readDigestSettings(exchange)));
     try (var batch =
         new Batch(
             backend.dictionary(), scratch, expectedRows, turn::charge, checkOpColumn, digests)) {
@@ -296,11 +288,9 @@ final class Ingest {
       if (!manySegments) {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
-      DigestUse use = digests.finish(asked -> knownIfAnswered(asked, deadline));
-      DigestCases lookAlikes = use.lookAlikes();
-      if (lookAlikes != null && !digestSettings.lookAlikes().containsAll(lookAlikes.lengths())) {
-        digestSettings = DigestSettings.NEW;
-      }
+      // A refusal would tell a team that another has the household.
+      DigestUse use =
+          digests.finish(asked -> scope.isAll() ? knownIfAnswered(asked, deadline) : Set.of());
       followErasures(digests.spellings(), use, exchange);
       PairBatch pairs = batch.finish(deadline);
       Sliced sliced =
@@ -325,11 +315,7 @@ final class Ingest {
     Deadline soon = deadline.atMost(LOOKING_TIME);
     try {
       long snapshot = backend.manifest().head(soon).snapshot();
-      var known = new HashSet<>(backend.queries().known(households, snapshot, soon));
-      if (!known.isEmpty()) {
-        known.removeAll(backend.queries().erased(List.copyOf(known), snapshot, soon));
-      }
-      return known;
+      return backend.queries().withPairs(households, snapshot, soon);
     } catch (Refusal _) {
       return Set.of();
     }
@@ -363,7 +349,6 @@ final class Ingest {
   private DigestSettings readDigestSettings(Exchange exchange) {
     DigestSettings read = backend.manifest().digests(exchange.deadline());
     digestSettings = read;
-    settingsDue = Deadline.after(SETTINGS_TIME);
     return read;
   }
 

@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import reach.api.DigestSettings;
+import reach.base.DigestCases;
+import reach.base.IdRules;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.sketch.Household;
@@ -59,26 +62,40 @@ final class OtherEncodings {
       return;
     }
     Map<Household, String> byTwin = new HashMap<>();
-    for (String id : inBase64) {
-      byte[] digest = Base64.getDecoder().decode(id.replace('-', '+').replace('_', '/'));
-      if (settings.lists(2 * digest.length)) {
-        OtherSpellings.everyCaseOf(HexFormat.of().formatHex(digest))
-            .forEach(twin -> byTwin.put(twin, id));
-      }
-    }
     for (String id : inHex) {
-      for (Base64.Encoder encoder : List.of(Base64.getEncoder(), Base64.getUrlEncoder())) {
-        String twin = encoder.encodeToString(HexFormat.of().parseHex(id));
-        if (inBase64.contains(twin)) {
-          refuse(id);
-        }
-        byTwin.put(Household.of(twin), id);
+      twinsOf(id).forEach(twin -> byTwin.put(twin, id));
+    }
+    for (String id : inBase64) {
+      if (byTwin.containsKey(Household.of(id))) {
+        refuse(id);
+      }
+      if (settings.lists(2 * decoded(id).length)) {
+        twinsOf(id).forEach(twin -> byTwin.put(twin, id));
       }
     }
     if (!byTwin.isEmpty()) {
       byTwin.keySet().retainAll(knownAmong.apply(List.copyOf(byTwin.keySet())));
       byTwin.values().stream().sorted().findFirst().ifPresent(OtherEncodings::refuse);
     }
+  }
+
+  /// The spellings of a digest in its other encoding, and none of any other ID.
+  static List<Household> twinsOf(String id) {
+    byte[] bytes = id.getBytes(US_ASCII);
+    if (IdRules.isBase64Digest(bytes, 0, bytes.length)) {
+      return OtherSpellings.everyCaseOf(HexFormat.of().formatHex(decoded(id)));
+    }
+    if (!DigestCases.isHashLength(id.length()) || !id.chars().allMatch(HexFormat::isHexDigit)) {
+      return List.of();
+    }
+    byte[] digest = HexFormat.of().parseHex(id);
+    return Stream.of(Base64.getEncoder(), Base64.getUrlEncoder())
+        .map(encoder -> Household.of(encoder.encodeToString(digest)))
+        .toList();
+  }
+
+  private static byte[] decoded(String id) {
+    return Base64.getDecoder().decode(id.replace('-', '+').replace('_', '/'));
   }
 
   private static void refuse(String id) {

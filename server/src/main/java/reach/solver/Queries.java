@@ -1,6 +1,7 @@
 package reach.solver;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
@@ -42,6 +43,15 @@ public interface Queries {
 
   /// Those of some distinct households that were erased at a committed snapshot.
   Set<Household> erased(List<Household> households, long snapshot, Deadline deadline);
+
+  /// Those that are known and not erased. Shards can tell only from format level 8 on.
+  default Set<Household> withPairs(List<Household> households, long snapshot, Deadline deadline) {
+    var known = new HashSet<>(known(households, snapshot, deadline));
+    if (!known.isEmpty()) {
+      known.removeAll(erased(List.copyOf(known), snapshot, deadline));
+    }
+    return known;
+  }
 
   default PlanAnswer plan(PlanRequest request) {
     return plan(request, NO_TOKEN, deadlineOf(request.when()));

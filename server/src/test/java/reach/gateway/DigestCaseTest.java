@@ -133,6 +133,40 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
+  void aGatewayKnowsAtOnceWhatAnotherHasDoneAboutBase64() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    json(add("", "ab".repeat(32)), 200);
+    json(add("", "ab".repeat(32)), 200);
+    // A load shows in the settings only as it commits, which passes no batch through this gateway.
+    String load = load(BASE64);
+    json(add("", "ab".repeat(32)), 200);
+    json(commit(load), 200);
+    server.knownAt = _ -> Set.of(Household.of(BASE64));
+    assertThat(problem(add("", DIGEST), 400)).contains("count twice");
+    json(set(44, "lower"), 200);
+    json(add("", DIGEST), 200);
+  }
+
+  @Test
+  void aTeamDoesNotLearnWhichDigestsTheClusterHas() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    json(add("", DIGEST), 200);
+    server.knownAt = _ -> Set.of(Household.of(DIGEST), Household.of(BASE64));
+    json(addAsTeam(BASE64), 200);
+    json(addAsTeam(DIGEST), 200);
+    assertThat(problem(addAsTeam(BASE64, DIGEST), 400)).contains("count twice");
+  }
+
+  @Test
+  @ExpectedToFail("The shards do not say whose segments have a household")
+  void aTeamsOwnDigestInASecondFormIsRefused() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    json(addAsTeam(DIGEST), 200);
+    server.knownAt = _ -> Set.of(Household.of(DIGEST));
+    problem(addAsTeam(BASE64), 400);
+  }
+
+  @Test
   void aVerbatimBatchIsNotFoldedAndNeedsACaseThatKeepsItsSpelling() {
     assertThat(problem(add(VERBATIM, upper(DIGEST)), 400)).contains("count twice");
     json(set(64, "as_written"), 200);
@@ -365,6 +399,7 @@ class DigestCaseTest extends WithGateway {
   @ValueSource(booleans = {false, true})
   void anErasureInOneCaseFollowsTheHouseholdIntoANewCase(boolean staged) {
     apply(new Envelope(0, new Command.Found("first")));
+    letTheGatewayKeepItsSettings();
     json(add("", "a".repeat(64)), 200);
     // The gateway now keeps settings that will look right again.
     json(add("", "a".repeat(64)), 200);
@@ -425,8 +460,14 @@ class DigestCaseTest extends WithGateway {
     json(set(40, "lower"), 200);
   }
 
+  /// Until Base64 is allowed, it reads them for every batch of hashes.
+  private void letTheGatewayKeepItsSettings() {
+    json(set(44, "lower"), 200);
+  }
+
   private void refoldAfterErasing(String household) {
     apply(new Envelope(0, new Command.Found("first")));
+    letTheGatewayKeepItsSettings();
     json(set(64, "as_written"), 200);
     eraseAsWritten(household);
     json(force("lower"), 200);
@@ -481,6 +522,19 @@ class DigestCaseTest extends WithGateway {
   private HttpResponse<String> add(String query, String... households) {
     return server.post(
         "/v1/batches" + query, "segment,household\ns," + String.join("\ns,", households) + "\n");
+  }
+
+  private HttpResponse<String> addAsTeam(String... households) {
+    String team =
+        "{\"name\": \"%s\", \"role\": \"producer\", \"prefixes\": [\"acme/\"]}"
+            .formatted(UUID.randomUUID());
+    String token = json(server.post("/v1/tokens", team), 201).get("token").asString();
+    String csv = "segment,household\nacme/1," + String.join("\nacme/1,", households) + "\n";
+    return server.send(
+        server
+            .anonymous("/v1/batches")
+            .header("Authorization", "Bearer " + token)
+            .POST(BodyPublishers.ofString(csv)));
   }
 
   private HttpResponse<String> remove(String household) {
