@@ -28,7 +28,8 @@ final class MissingParts {
           "(?:part[-_.](?:[mr]-)?|data_|.*\\D(?=0{7})|(?=0\\d{3}))0*(\\d{1,5})(?:[-_.].*)?");
 
   /// The names of writers that count from 0. Others may count from 1.
-  private static final Pattern FROM_ZERO = Pattern.compile("(?!.*-of-)(.*\\D)?0\\d{3}.*");
+  private static final Pattern FROM_ZERO =
+      Pattern.compile("(?!.*-of-)((.*\\D)?0\\d{4}|0\\d{3}_part).*");
 
   /// A smaller loss is a day's ordinary change, whatever the names are.
   private static final double LEAST_SHARE = 0.05;

@@ -231,6 +231,9 @@ class DamagedFilesTest {
   @ValueSource(
       strings = {
         "('a', 'h1', true), ('a', 'h2', false)) t(segment, household, flag)",
+        "('a', 'h1', 1.0), ('a', 'h2', 0.0)) t(segment, household, flag)",
+        "('a', 'h1', 1::DOUBLE), ('a', 'h2', 0::DOUBLE)) t(segment, household, flag)",
+        "('a', 'h1', 1::FLOAT), ('a', 'h2', -1::FLOAT)) t(segment, household, sign)",
         "('a', 'h1', 1.0), ('a', 'h2', -1.0)) t(segment, household, sign)",
         "('cars', 'h1'), ('cars Count', '1')) t(segment, household)",
         "('String', 'UInt64'), ('cars', '4100')) t(segment, household)",
@@ -240,6 +243,14 @@ class DamagedFilesTest {
       })
   void parquetWithRowsThatAreNoAddsIsRefused(String rows) throws Exception {
     assertThat(Loaded.file(parquet("SELECT * FROM (VALUES " + rows)).refusal()).contains("pass --");
+  }
+
+  @Test
+  void aFlagThatIsWrittenAsAFloatIsRefusedAndAScoreIsNot() {
+    String text = "segment,household,flag\na,h1,1.0\na,h2,0.0\na,h3,\n";
+    assertThat(Loaded.text(text).refusal()).contains("has only 0, 1");
+    assertThat(Loaded.text(text + "a,h4,NaN\n").refusal()).contains("has only 0, 1");
+    assertThat(Loaded.text(text + "a,h4,0.5\n").saved()).hasSize(4);
   }
 
   @Test

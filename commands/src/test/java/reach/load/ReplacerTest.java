@@ -264,6 +264,18 @@ class ReplacerTest implements Replacer.Cluster {
         .hasMessageContainingAll(last ? "no byte in" : "no part 0", "Nothing was changed");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"part-000%d.csv", "000%d.csv"})
+  void partsOfFourDigitsMayCountFromOne(String name, @TempDir Path folder) throws IOException {
+    live.putAll(bySegment(pairs(1, 9)));
+    for (int part = 1; part <= 8; part++) {
+      Files.writeString(
+          folder.resolve(name.formatted(part)), "segment,household\ns0,h%d\n".formatted(part));
+    }
+    var loader = new Loader(List.of(folder), InputStream.nullInputStream(), Loaded.options());
+    assertThat(new Replacer(loader, this, 3, Progress.NONE).run(false).commits()).isOne();
+  }
+
   @Test
   void aGapInOnePartitionIsNotFilledByAnothersPart(@TempDir Path folder) throws IOException {
     List<String> all = pairs(1, 8);

@@ -63,10 +63,14 @@ final class ParquetColumn {
   static ParquetColumn ofText(ParquetFile file, ParquetField leaf, PageMemory memory) {
     SchemaElement element = leaf.element();
     ParquetType.Spelling text =
-        element.type == Type.BOOLEAN
-            ? reader -> Boolean.toString(reader.getBoolean())
-            : ParquetType.spelling(
-                leaf.name(), element, /* verbatim= */ true, BigDecimal::toPlainString);
+        switch (element.type) {
+          case BOOLEAN -> reader -> Boolean.toString(reader.getBoolean());
+          case FLOAT -> reader -> Float.toString(reader.getFloat());
+          case DOUBLE -> reader -> Double.toString(reader.getDouble());
+          default ->
+              ParquetType.spelling(
+                  leaf.name(), element, /* verbatim= */ true, BigDecimal::toPlainString);
+        };
     return new ParquetColumn(file, leaf.name(), leaf, text, false, memory);
   }
 

@@ -83,7 +83,8 @@ record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, Lo
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
           TEXTS.contains(type) || (type == ParquetType.DECIMAL && numbersMatter);
       case BOOLEAN, INT32, INT64 -> type != ParquetType.OTHER && numbersMatter;
-      case INT96, FLOAT, DOUBLE -> false;
+      case FLOAT, DOUBLE -> numbersMatter;
+      case INT96 -> false;
     };
   }
 

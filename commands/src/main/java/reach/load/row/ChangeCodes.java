@@ -17,6 +17,7 @@ final class ChangeCodes {
 
   private static final Pattern OF_FLAG = Pattern.compile("01|NY|FT");
   private static final Pattern YES_OR_NO = Pattern.compile("(?i)yes|no|true|false");
+  private static final Pattern OF_A_FLOAT = Pattern.compile("(?<=\\d)[.,]0+$|^(?i:nan)$");
 
   /// By then a column that is not sorted has shown its other values, and a long input need not end
   /// first.
@@ -41,7 +42,8 @@ final class ChangeCodes {
       this.refusal = refusal;
     }
 
-    void note(String value) {
+    void note(String written) {
+      String value = isFlag && !hasOtherValues ? whole(written) : written;
       hasOtherValues |= value.length() > 1 && !(isFlag && YES_OR_NO.matcher(value).matches());
       if (!hasOtherValues && !value.isEmpty()) {
         String code = String.valueOf(Character.toUpperCase(value.charAt(0)));
@@ -62,6 +64,11 @@ final class ChangeCodes {
                 .formatted(String.join(", ", codes)));
       }
     }
+  }
+
+  /// A whole number or a gap, as it was before pandas made floats of its column.
+  static String whole(String value) {
+    return value.length() < 3 ? value : OF_A_FLOAT.matcher(value).replaceFirst("");
   }
 
   /// @param refusal is given what was found

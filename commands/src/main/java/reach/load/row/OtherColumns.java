@@ -179,7 +179,9 @@ public final class OtherColumns {
 
   /// Flink and Paimon write `-D` and `-U`.
   private static boolean retracts(String path, String word) {
-    return word.equals("-D") || word.equals("-U") || (word.equals("-1") && isSign(path));
+    return word.equals("-D")
+        || word.equals("-U")
+        || (word.startsWith("-1") && ChangeCodes.whole(word).equals("-1") && isSign(path));
   }
 
   private static boolean saysRemoval(String value) {

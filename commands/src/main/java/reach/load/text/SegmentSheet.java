@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reach.load.input.BadInput;
@@ -32,6 +34,20 @@ final class SegmentSheet {
   private final byte[] start;
   private final List<String> skipped = new ArrayList<>();
   private long line = 1;
+
+  /// How far text is from being surely an ID, and no sentence of a note.
+  private enum Look {
+    CODE,
+    WORD,
+    WORDS;
+
+    private static final Pattern STARTS_AS_CODE = Pattern.compile("\\S*[\\d/_|]");
+
+    static Look of(String text) {
+      String id = text.strip();
+      return STARTS_AS_CODE.matcher(id).lookingAt() ? CODE : id.contains(" ") ? WORDS : WORD;
+    }
+  }
 
   /// The line that names a column of segments.
   record Header(char delimiter, int line, List<String> names) {
@@ -63,16 +79,22 @@ final class SegmentSheet {
     }
 
     /// Refuses what has a row's width, and yet is several rows or another header.
-    private void checkIsOneRow(List<String> cells) {
+    ///
+    /// @param loosest the look of the sheet's IDs that is nearest to prose
+    private void checkIsOneRow(List<String> cells, Look loosest) {
+      String id = cells.get(Math.min(segment(), cells.size() - 1));
+      Predicate<Look> mayBeId =
+          look -> look.compareTo(loosest) <= 0 || look.compareTo(Look.of(id)) <= 0;
       for (int column = 0; column < cells.size(); column++) {
         String cell = cells.get(column);
-        if (RowShape.swallowsRows(cell, column, RowShape.filled(names), delimiter)) {
+        if (RowShape.swallowsRows(cell, column, RowShape.filled(names), delimiter)
+            && (column == segment()
+                || idsIfUnquoted(cells, column).map(Look::of).filter(mayBeId).count() > 1)) {
           throw new BadInput(
-              "a quote opens %s, which seems to swallow the rows below it; put that cell in quotes, and double those inside it"
+              "a quote opens %s, which seems to swallow the rows below it; put that cell in quotes, and double those inside it, or if it does span lines, join them"
                   .formatted(BadInput.quote(cell)));
         }
       }
-      String id = cells.get(Math.min(segment(), cells.size() - 1));
       if ((Schema.namesOneSegment(id) || RateCard.namesDetail(id))
           && cells.stream().anyMatch(RateCard::namesDetail)
           && cells.stream().anyMatch(Schema::namesOneSegment)) {
@@ -80,6 +102,17 @@ final class SegmentSheet {
             BadInput.quote(cells)
                 + " is a second header with other columns; give each file by itself");
       }
+    }
+
+    /// The segments of the rows that there would be if one cell's quotes were ordinary text.
+    private Stream<String> idsIfUnquoted(List<String> cells, int column) {
+      String between = String.valueOf(delimiter);
+      return IntStream.range(0, cells.size())
+          .mapToObj(at -> at == column ? cells.get(at) : cells.get(at).replace(delimiter, ' '))
+          .collect(Collectors.joining(between))
+          .lines()
+          .flatMap(
+              text -> Stream.of(text.split(Pattern.quote(between), -1)).skip(segment()).limit(1));
     }
 
     private boolean isRepeatedBy(List<String> cells) {
@@ -179,13 +212,20 @@ final class SegmentSheet {
   /// Gives the cells of each row below the header, but for empty rows and repeats of the header.
   void readRows(Header header, Consumer<List<String>> sink) throws IOException {
     boolean padded = header.isPadded();
+    Look loosest =
+        TextHeader.rows(start, header.delimiter, new ReadOptions()).stream()
+            .filter(row -> row.getStartingLineNumber() > header.line)
+            .flatMap(row -> row.getFields().stream().skip(header.segment()).limit(1))
+            .map(Look::of)
+            .max(Comparator.naturalOrder())
+            .orElse(Look.WORDS);
     read(
         TextHeader.reader(header.delimiter, new ReadOptions()).trimWhitespacesAroundQuotes(padded),
         header.line,
         written -> {
           List<String> cells = padded ? written.stream().map(Ids::unpadded).toList() : written;
           if (!header.isRepeatedBy(cells)) {
-            header.checkIsOneRow(cells);
+            header.checkIsOneRow(cells, loosest);
             sink.accept(cells);
           }
         });

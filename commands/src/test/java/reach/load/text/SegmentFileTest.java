@@ -22,6 +22,22 @@ class SegmentFileTest {
   }
 
   @Test
+  void aQuotedCellMayGoOnInALineThatIsUnlikeTheRows() throws IOException {
+    assertThat(read("segment,note\ncars,\"Ended.\nAsk Ann, or Bob\"\npets,x\n"))
+        .containsExactly("cars", "pets");
+    assertThat(
+            read("segment,cpm,note\na/1,1.25,\"Car buyers.\nSources: web, app, store\"\na/2,2,x\n"))
+        .containsExactly("a/1", "a/2");
+    for (String stray :
+        List.of(
+            "segment,note\na/1,\"Game\na/Pet Owners,55\"\n",
+            "segment,note\nCars,\"Game\nPet Owners,55\"\nNew Parents,x\n",
+            "note,segment\n\"Game,a/1\nTV 55\",a/2\n")) {
+      assertThatThrownBy(() -> read(stray)).hasMessageContaining("swallow the rows");
+    }
+  }
+
+  @Test
   void idsWithAPartNamedSegmentAreNoHeader() throws IOException {
     assertThat(read("Acme;Segment;Old\nAcme;Segment;Two\n"))
         .containsExactly("Acme;Segment;Old", "Acme;Segment;Two");
