@@ -69,6 +69,7 @@ public final class EraseCommand implements Callable<Integer> {
 
   private final AtomicLong found = new AtomicLong();
   private final AtomicLong erasedBefore = new AtomicLong();
+  private final AtomicLong inOtherEncoding = new AtomicLong();
   private final AtomicLong uncounted = new AtomicLong();
 
   /// Those of the IDs: the length of a digest, [#ADDRESS] or [#OTHER_FORM].
@@ -141,7 +142,16 @@ public final class EraseCommand implements Callable<Integer> {
           "Earlier erasures named %s of the others, who may never have had pairs."
               .formatted(Words.grouped(erasedBefore.get())));
     }
-    if (found.get() > 0 || allowUnknown || (erasedBefore.get() > 0 && !hasForeignForm(client))) {
+    if (found.get() > 0 || allowUnknown) {
+      return 0;
+    }
+    if (inOtherEncoding.get() > 0) {
+      Terminal.error(
+          "no pair was taken out, and the cluster still has %s of these digests in another encoding; turn the list from Base64 into hexadecimal, or the reverse, and erase that"
+              .formatted(Words.grouped(inOtherEncoding.get())));
+      return Terminal.FAILED;
+    }
+    if (erasedBefore.get() > 0 && !hasForeignForm(client)) {
       return 0;
     }
     Terminal.error(
@@ -180,6 +190,7 @@ public final class EraseCommand implements Callable<Integer> {
       (erasure.found() == null ? uncounted : sought).addAndGet(Set.copyOf(some).size());
       found.addAndGet(requireNonNullElse(erasure.found(), 0));
       erasedBefore.addAndGet(requireNonNullElse(erasure.erasedBefore(), 0));
+      inOtherEncoding.addAndGet(requireNonNullElse(erasure.inOtherEncoding(), 0));
     }
     return requireNonNull(last).snapshot();
   }

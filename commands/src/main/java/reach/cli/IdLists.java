@@ -21,6 +21,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.client.ReachClient;
 import reach.load.input.BadInput;
+import reach.load.row.PairCheck;
 import reach.load.text.SegmentFile;
 import reach.load.text.SegmentFile.Line;
 
@@ -38,10 +39,36 @@ record IdLists(ReachClient client, When when) {
     for (Path file : files) {
       all.addAll(
           meant(
-              SegmentFile.read(
-                  file, /* changes= */ false, /* needsLineEnd= */ false, this::refuseSegments)));
+              withoutTotals(
+                  SegmentFile.read(
+                      file,
+                      /* changes= */ false,
+                      /* needsLineEnd= */ false,
+                      this::refuseSegments))));
     }
     return all;
+  }
+
+  /// Keeps a segment that has such a name. An empty list would be no constraint, so none results.
+  private List<Line> withoutTotals(List<Line> lines) {
+    Set<String> segments =
+        existing(
+            lines.stream()
+                .filter(IdLists::isTotal)
+                .flatMap(line -> Stream.of(line.written(), line.bare())));
+    List<Line> kept =
+        lines.stream()
+            .filter(
+                line ->
+                    !isTotal(line)
+                        || segments.contains(line.written())
+                        || segments.contains(line.bare()))
+            .toList();
+    return kept.isEmpty() ? lines : kept;
+  }
+
+  private static boolean isTotal(Line line) {
+    return !line.hasMore() && PairCheck.isTotal(line.bare());
   }
 
   /// An exclusion that matches nothing is no error, so one that was pasted is read as a file's is.
@@ -60,6 +87,12 @@ record IdLists(ReachClient client, When when) {
     List<String> ids = meant(lines);
     for (int at = 0; at < ids.size(); at++) {
       Line line = lines.get(at);
+      if (isTotal(line)) {
+        throw new Refusal(
+            Reason.MALFORMED,
+            "%s: %s looks like a row of totals; remove the row, or pass --verbatim-ids if it is a segment"
+                .formatted(file, BadInput.quote(line.bare())));
+      }
       if (!line.hasMore() && !ids.get(at).equals(line.bare())) {
         throw twoReadings(line, "pass --verbatim-ids if it is meant as written, or write it bare");
       }

@@ -467,6 +467,46 @@ class CommandsTest {
   }
 
   @Test
+  void aRepeatedErasureFailsIfItsDigestsHavePairsInTheOtherEncoding() throws IOException {
+    String repeat =
+        "{\"erasure\":\"e\",\"snapshot\":9,\"found\":0,\"erased_before\":1,\"lengths\":[{\"length\":32,\"case\":\"lower\"}],\"other_lengths\":\"lower\"";
+    String list =
+        Files.writeString(folder.resolve("a.csv"), "q6urq6urq6urq6urq6urqw==\n").toString();
+    assertThat(run(new EraseCommand(), 200, repeat + "}", list).code()).isZero();
+    Run wrong = run(new EraseCommand(), 200, repeat + ",\"in_other_encoding\":1}", list);
+    assertThat(wrong.code()).isOne();
+    assertThat(wrong.err()).contains("Base64");
+  }
+
+  @Test
+  void aRowOfTotalsIsNoSegmentOfAList() throws IOException {
+    String list =
+        Files.writeString(folder.resolve("a.csv"), "segment,size\na/1,5\nTotal,5\n").toString();
+    var segments = new TreeSet<>(List.of("a/1", "Total"));
+    Run refused =
+        run(
+            new DeleteCommand(),
+            asked -> deletingTwoAtMost(segments, asked),
+            "--segment-file",
+            list);
+    assertThat(refused.err()).contains("row of totals", "--verbatim-ids");
+    assertThat(segments).hasSize(2);
+    run(
+        new DeleteCommand(),
+        asked -> deletingTwoAtMost(segments, asked),
+        "--segment-file",
+        list,
+        "--verbatim-ids");
+    assertThat(segments).isEmpty();
+
+    for (String known : List.of("a/1", "Total")) {
+      Run plan = run(new PlanCommand(), having(known, PLAN), "--exclude-file", list);
+      assertThat(plan.request()).contains("a/1");
+      assertThat(plan.request().contains("Total")).isEqualTo(known.equals("Total"));
+    }
+  }
+
+  @Test
   void aListThatMayBeCutInsideItsLastIdTakesOutNoBystander() throws IOException {
     String answer = "{\"erasure\":\"e\",\"snapshot\":9}";
     String cut = Files.writeString(folder.resolve("a.txt"), "1500\n15").toString();

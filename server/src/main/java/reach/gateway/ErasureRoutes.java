@@ -38,6 +38,9 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
 
   private static final long UNKNOWN = -1;
 
+  /// The catalog keeps one figure for a replay, which three counts share.
+  private static final int COUNT_BITS = 20;
+
   /// IDs are held to a batch's rules, with the same waivers, so any that was loaded can be erased.
   Reply erase(Exchange exchange) {
     var idempotency =
@@ -61,18 +64,33 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
             exchange.deadline());
     long snapshot = saved.snapshot();
     Deadline finding = exchange.deadline().atMost(FINDING_TIME);
-    long agreed = idempotency.agreed(found(spellings, all, snapshot, finding));
-    Integer found = agreed == UNKNOWN ? null : (int) agreed;
-    int upper = (int) (agreed >> Integer.SIZE);
-    Integer before = upper > 0 ? upper - 1 : null;
-    return Idempotency.reply(saved, new Erasure(ids.idOf(snapshot), snapshot, found, before));
+    long agreed = idempotency.agreed(found(households, spellings, all, snapshot, finding));
+    int before = countAt(1, agreed);
+    int twins = countAt(2, agreed);
+    return Idempotency.reply(
+        saved,
+        new Erasure(
+            ids.idOf(snapshot),
+            snapshot,
+            agreed == UNKNOWN ? null : countAt(0, agreed),
+            before > 0 ? before - 1 : null,
+            twins > 0 ? twins : null));
+  }
+
+  private static int countAt(int place, long figure) {
+    return figure == UNKNOWN ? 0 : (int) (figure >> (place * COUNT_BITS)) & ((1 << COUNT_BITS) - 1);
   }
 
   /// How many of the IDs had pairs just before an erasure, in any spelling. It is asked afterwards,
-  /// so that shards which are away never hold an erasure up. The upper half is one more than the
-  /// number that were erased already, or 0 at a level where the shards cannot tell.
+  /// so that shards which are away never hold an erasure up. The second count is one more than the
+  /// number that were erased already, or 0 at a level where the shards cannot tell. The third is
+  /// [Erasure#inOtherEncoding].
   private long found(
-      List<List<Household>> spellings, List<Household> all, long erasure, Deadline deadline) {
+      List<String> households,
+      List<List<Household>> spellings,
+      List<Household> all,
+      long erasure,
+      Deadline deadline) {
     try {
       Set<Household> known = backend.queries().known(all, erasure - 1, deadline);
       long either = countAmong(known, spellings);
@@ -82,10 +100,20 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
       Set<Household> withPairs = new HashSet<>(known);
       withPairs.removeAll(backend.queries().erased(all, erasure - 1, deadline));
       long found = countAmong(withPairs, spellings);
-      return ((either - found + 1) << Integer.SIZE) | found;
+      long twins = found > 0 ? 0 : inOtherEncoding(households, erasure - 1, deadline);
+      return (twins << (2 * COUNT_BITS)) | ((either - found + 1) << COUNT_BITS) | found;
     } catch (Refusal _) {
       return UNKNOWN;
     }
+  }
+
+  private long inOtherEncoding(List<String> households, long snapshot, Deadline deadline) {
+    List<List<Household>> twins =
+        households.stream().distinct().map(OtherEncodings::twinsOf).toList();
+    List<Household> all = twins.stream().flatMap(List::stream).distinct().toList();
+    return all.isEmpty()
+        ? 0
+        : countAmong(backend.queries().withPairs(all, snapshot, deadline), twins);
   }
 
   private static long countAmong(Set<Household> some, List<List<Household>> spellings) {

@@ -97,6 +97,21 @@ class ErasuresTest extends WithGateway {
   }
 
   @Test
+  void aRepeatThatFindsNobodyCountsTheDigestsWithPairsInTheOtherEncoding() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    List<String> forms = List.of("ab".repeat(16), "q6urq6urq6urq6urq6urqw==");
+    server.knownAt = _ -> Set.of(Household.of(forms.getFirst()), Household.of(forms.getLast()));
+    for (String id : forms) {
+      String body = "{\"households\": [\"" + id + "\"]}";
+      server.erasedAt = _ -> Stream.of(Household.of(id));
+      assertThat(server.post("/v1/erasures", body).body())
+          .contains("\"found\":0", "\"erased_before\":1", "\"in_other_encoding\":1");
+      server.erasedAt = _ -> forms.stream().map(Household::of);
+      assertThat(json(server.post("/v1/erasures", body), 200).has("in_other_encoding")).isFalse();
+    }
+  }
+
+  @Test
   void anIdThatWasOnlyErasedBeforeIsNotFound() {
     FormatLevel.learn(FormatLevel.SECOND);
     server.knownAt = _ -> Set.of(Household.of("h-1"), Household.of("ann@example.com"));
