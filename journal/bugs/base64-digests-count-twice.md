@@ -10,10 +10,14 @@
 
 **Failed try.** At first any Base64 beside any hexadecimal digest was refused. That stopped sound feeds of 0.7.0, such as UID2 beside hashed addresses, unless an operator acted before the upgrade.
 
-The second try took an erased ID for a stored one, which only shards of level 8 can tell apart, and a gateway never learned of another's first Base64. It now reads the settings every 30 s.
+The second try took an erased ID for a stored one, which only shards of level 8 can tell apart, and a gateway never learned of another's first Base64.
 
-**Cost.** In a cluster with both kinds of feed, their batches wait for the shards, until `reach digests --length 44 --case lower`. After 3 s they pass, so that a group that is down stops no feed.
+The third read the settings every 30 s, and missed for that long. Each batch of hashes now reads them. Having the catalog refuse a batch with old settings would cost less, but would fail every load that is open as the first Base64 arrives.
 
-**Tests.** `DigestCaseTest.digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed`, its reverse, and `feedsInTheTwoFormsNeedNoSettingUntilTheyShareAHousehold`.
+The refusal also told a team whether another had a hashed address, as an independent test showed. A token with prefixes now asks the shards nothing. Asking about only its own segments needs a new question, with those segments in every request, and was not built.
 
-**What is left.** Base64 with no padding looks like any random ID. The very first batches of each form can pass together, or within 30 s at two gateways, as can those of one open load.
+**Cost.** In a cluster with both kinds of feed, their batches wait for the shards, until `reach digests --length 44 --case lower`. After 3 s they pass, so that a group that is down stops no feed: with all three shard nodes killed, batches of each form got 200 after 3.1 s. Until that setting, every batch of hashes also reads the catalog. On a busy machine, three medians for ten rows were 76, 43 and 46 ms, against 36, 36 and 27 ms for other IDs.
+
+**Tests.** `DigestCaseTest.digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed`, its reverse, `feedsInTheTwoFormsNeedNoSettingUntilTheyShareAHousehold`, `aGatewayKnowsAtOnceWhatAnotherHasDoneAboutBase64` and `aTeamDoesNotLearnWhichDigestsTheClusterHas`.
+
+**What is left.** A team's digests still count twice if separate batches have the two forms. Base64 with no padding looks like any random ID. The very first batches of each form can pass together, as can those of one open load.

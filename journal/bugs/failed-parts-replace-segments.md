@@ -13,7 +13,7 @@
 | A list of one word, such as `Forbidden` or `403` | Known failures are refused in any load, and any capitalised word in a replacement. |
 | A message below the header | It is judged as one with no header is. |
 | A part of no bytes | It is refused where a header was due. Hadoop and Spark do write such parts, so theirs count as a gap, and are refused if pairs are missing too. |
-| No `part-00000` | That is a gap, since writers that pad to four digits count from 0. |
+| No `part-00000` | That is a gap, since writers that pad to five digits count from 0, as Redshift does. Taking four digits for that sign refused whole exports from `part-0001`. |
 | No last part, but its `.crc` | It is refused. |
 | An old `_SUCCESS`, in a copy that has lost its times | A finished job's spare tasks leave only second copies. So a staged part that the export lacks is refused, whatever its time. |
 

@@ -10,6 +10,8 @@
 
 **Failed try.** At first every repeat exited with 1, which broke retries and cumulative lists of opt-outs. A repeat now succeeds, and still says that it found nobody. It fails only if its IDs are all addresses, or digests of another length, in a cluster of digests.
 
-**Cost.** One more round to the shards.
+That still passed a repeat in Base64 against hexadecimal digests. The form alone cannot tell, since a cluster may rightly have both, and 0.7.0 did not note Base64. So an erasure that finds nobody looks for its digests in the other encoding, and the command fails if any has pairs. `ErasuresTest.aRepeatThatFindsNobodyCountsTheDigestsWithPairsInTheOtherEncoding` shows it.
+
+**Cost.** One more round to the shards, and up to three if digests find nobody.
 
 **Tests.** `ErasuresTest.anIdThatWasOnlyErasedBeforeIsNotFound` and `CommandsTest.aRepeatedErasureSucceedsUnlessItsIdsHaveAnotherFormThanTheClusters`.
