@@ -321,6 +321,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A backup to another place hid a roll-back](bugs/backup-elsewhere-hides-a-roll-back.md)
 - [A backup had the case of digests from its end](bugs/backup-has-a-later-case.md)
 - [A digest in Base64 counted apart from its hexadecimal form](bugs/base64-digests-count-twice.md)
+- [A flag of `1.0` and `0.0` loaded as adds](bugs/float-flags-load-as-adds.md)
+- [One team could use all the feeds](bugs/one-team-uses-all-feeds.md)
+- [Twenty UUID segments were taken for swapped columns](bugs/few-uuid-segments-look-swapped.md)
 - [`check` failed on a disk that was mounted read-only](bugs/check-needs-a-writable-disk.md)
 - [`check` did not read `members/`](bugs/check-skips-members.md)
 - [A file's counter was taken for a part of its time](bugs/counter-taken-for-minutes.md)
