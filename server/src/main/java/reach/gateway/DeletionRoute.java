@@ -60,10 +60,10 @@ record DeletionRoute(Backend backend, Sharding sharding, LargeChanges large) {
   }
 
   /// How many pairs the segments have. It refuses too many.
-  private long measure(ChosenSegments chosen, Deadline deadline) {
+  private ChangeSize measure(ChosenSegments chosen, Deadline deadline) {
     SizeQuery.Total total = backend.queries().total(chosen.numbers(), deadline);
-    new ChangeSize(total.present().getLongCardinality(), total.pairs(), sharding)
-        .check("the deletion");
-    return total.pairs();
+    var size = new ChangeSize(total.present().getLongCardinality(), total.pairs(), sharding);
+    size.check("the deletion");
+    return size;
   }
 }

@@ -29,18 +29,18 @@ final class LargeChanges {
     fewestPairs = ChangeSize.maxPairs(sharding) / LIMIT_SHARE;
   }
 
-  /// Saves a change of up to so many pairs in its turn. It refuses as `OVERLOADED` while a third of
+  /// Saves a change in its turn. It refuses as `OVERLOADED` while a third of
   /// the time is left.
-  Saved inTurn(long pairs, Idempotency idempotency, Deadline deadline, Supplier<Saved> save) {
+  Saved inTurn(ChangeSize size, Idempotency idempotency, Deadline deadline, Supplier<Saved> save) {
     // One that was overtaken has had its turn, and other changes now wait for it.
-    if (pairs < fewestPairs || idempotency.wasOvertaken()) {
-      return ifItFits(pairs, save);
+    if (size.pairs() < fewestPairs || idempotency.wasOvertaken()) {
+      return ifItFits(size, save);
     }
     awaitTurn(deadline);
     try {
       // Sizes are read at the newest snapshot, and so only once every group has applied it.
       var _ = backend.queries().total(new RoaringBitmap(), deadline);
-      return ifItFits(pairs, save);
+      return ifItFits(size, save);
     } finally {
       turn.release();
     }
@@ -50,10 +50,10 @@ final class LargeChanges {
     return room;
   }
 
-  private Saved ifItFits(long pairs, Supplier<Saved> save) {
-    room.require(pairs);
+  private Saved ifItFits(ChangeSize size, Supplier<Saved> save) {
+    room.require(size);
     Saved saved = save.get();
-    room.take(pairs);
+    room.take(size);
     return saved;
   }
 

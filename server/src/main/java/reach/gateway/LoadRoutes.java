@@ -136,7 +136,7 @@ record LoadRoutes(
       LoadSize size = gauge.estimate(contentsIn(judged, scope, deadline), deadline);
       check(size, /* allowShrink= */ true);
       return large.inTurn(
-          size.pairs(), idempotency, deadline, () -> LoadCommit.retrying(this::attempt, deadline));
+          changeOf(size), idempotency, deadline, () -> LoadCommit.retrying(this::attempt, deadline));
     }
 
     /// The guard goes by the segments' sizes, so no add may come between it and the commit. A fence
@@ -171,9 +171,12 @@ record LoadRoutes(
     }
   }
 
+  private ChangeSize changeOf(LoadSize size) {
+    return new ChangeSize(size.segments() + size.segmentsEmptied(), size.pairs(), sharding);
+  }
+
   private void check(LoadSize size, boolean allowShrink) {
-    new ChangeSize(size.segments() + size.segmentsEmptied(), size.pairs(), sharding)
-        .check("the load, which stays open,");
+    changeOf(size).check("the load, which stays open,");
     if (!allowShrink) {
       String waiver = Shrinkage.WAIVER_OF_COMMIT;
       Shrinkage.check(size.distinctPairs(), size.pairsBefore(), waiver);

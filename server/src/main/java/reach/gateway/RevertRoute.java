@@ -45,8 +45,7 @@ final class RevertRoute {
   private record Order(long snapshot, Selection selection, boolean knownOnly) {}
 
   /// @param contents what the load holds once it has every page
-  /// @param pairs the most that may change
-  private record Work(List<RevertPage> pages, LoadContents contents, long pairs) {}
+  private record Work(List<RevertPage> pages, LoadContents contents, ChangeSize size) {}
 
   private final Backend backend;
   private final Sharding sharding;
@@ -108,7 +107,7 @@ final class RevertRoute {
         return new Saved(first, true);
       }
       Work work = measure(order, deadline);
-      large.room().require(work.pairs);
+      large.room().require(work.size);
       exchange.reservation().growTo(requestBytes + RevertLoad.bytesFor(work.pages));
       if (work.pages.size() > 1) {
         exchange.moveTo(bulkWork);
@@ -140,7 +139,7 @@ final class RevertRoute {
               .append(backend, idempotency, committing);
         };
     return large.inTurn(
-        work.pairs, idempotency, committing, () -> LoadCommit.retrying(attempt, committing));
+        work.size, idempotency, committing, () -> LoadCommit.retrying(attempt, committing));
   }
 
   private Work measure(Order order, Deadline deadline) {
@@ -156,10 +155,10 @@ final class RevertRoute {
     RoaringBitmap restored = RoaringBitmap.or(pages.stream().map(RevertPage::segments).iterator());
     long rows = pages.stream().mapToLong(RevertPage::pairs).sum();
     SizeQuery.Total now = backend.queries().total(segments, deadline);
-    new ChangeSize(
-            RoaringBitmap.orCardinality(restored, now.present()), rows + now.pairs(), sharding)
-        .check("the revert");
-    return new Work(pages, LoadContents.of(rows, restored), rows + now.pairs());
+    var size = new ChangeSize(
+            RoaringBitmap.orCardinality(restored, now.present()), rows + now.pairs(), sharding);
+    size.check("the revert");
+    return new Work(pages, LoadContents.of(rows, restored), size);
   }
 
   /// A commit has a snapshot to itself, so all that the snapshot changed is the revert's doing.

@@ -82,6 +82,16 @@ class LargeChangesTest extends WithGateway {
   }
 
   @Test
+  void aDenseSegmentNeedsLessRoomThanASparseOne() {
+    json(server.upload("segment,household\na,1\n"), 200);
+    server.segmentSize = 900;
+    leave(1_500, 30_000_000);
+    json(delete("a"), 503);
+    leave(1_500, 300);
+    json(delete("a"), 200);
+  }
+
+  @Test
   void aChangeThatIsNotYetReportedCountsAgainstTheRoom() {
     json(server.upload("segment,household\na,1\nb,1\n"), 200);
     server.segmentSize = 1_000;

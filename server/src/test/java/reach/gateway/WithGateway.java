@@ -30,8 +30,12 @@ abstract class WithGateway {
 
   /// Tells the gateway how much disk each replica has left.
   void leave(long replicaBytes) {
+    leave(replicaBytes, 0);
+  }
+
+  void leave(long replicaBytes, long groupHouseholds) {
     ManifestClient manifest = server.backend.manifest();
-    var room = new Bulletin.Room(0, 0, Long.MAX_VALUE, replicaBytes);
+    var room = new Bulletin.Room(groupHouseholds, 0, Long.MAX_VALUE, replicaBytes);
     manifest.hear(
         new Bulletin(
             "n0", manifest.progress(), 0, List.of(), false, null, null, false, room, 0, null));
