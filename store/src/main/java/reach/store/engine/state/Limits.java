@@ -26,6 +26,10 @@ public record Limits(
   private static final int MOST_MEMTABLE_RECORDS = 4_000_000;
   private static final int FEWEST_MEMTABLE_RECORDS = 50_000;
 
+  /// More stores than this share those fewest records, or their memtables and caches would outgrow
+  /// a small heap.
+  private static final int STORES_WITH_THE_FEWEST = 20;
+
   /// A change is in a memtable twice, as 8 bytes.
   private static final int CHANGE_BYTES = 16;
 
@@ -33,8 +37,10 @@ public record Limits(
   /// again may wait to be written, and their filters get a tenth.
   public static Limits of(long heapBytes, int stores) {
     long share = heapBytes / Math.max(1, stores);
+    int fewest =
+        FEWEST_MEMTABLE_RECORDS * STORES_WITH_THE_FEWEST / Math.max(STORES_WITH_THE_FEWEST, stores);
     return new Limits(
-        Math.clamp(share / 32 / CHANGE_BYTES, FEWEST_MEMTABLE_RECORDS, MOST_MEMTABLE_RECORDS),
+        Math.clamp(share / 32 / CHANGE_BYTES, fewest, MOST_MEMTABLE_RECORDS),
         256_000_000,
         share / 10 * Byte.SIZE / BloomFilter.BITS_PER_RECORD,
         64L << 20,
