@@ -10,6 +10,4 @@
 
 **Cost.** Until `reach upgrade`, a dead gateway turns such a pin's 410 into 503, even if it ran the same release.
 
-**What remains.** A gateway that has started and is not ready gives the same empty reply as one without the solver, in 0.7.0 too.
-
 **Tests.** `ForwarderTest`. The fault harness excuses this 503 exactly where it excused the 410. A roll from 0.7.0 and back, with seed 811, had 51 of them and kept every promise.

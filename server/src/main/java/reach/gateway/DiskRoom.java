@@ -47,7 +47,8 @@ final class DiskRoom {
               .formatted(Words.grouped(pairs), Words.grouped(fitting)));
     }
     lately.removeIf(taken -> taken.reported.passed());
-    if (replicaBytes(size) > Math.max(0, bytes - lately.stream().mapToLong(Taken::replicaBytes).sum())) {
+    if (replicaBytes(size)
+        > Math.max(0, bytes - lately.stream().mapToLong(Taken::replicaBytes).sum())) {
       throw new Refusal(
           Reason.OVERLOADED, "earlier changes may need the rest of the shards' disks");
     }

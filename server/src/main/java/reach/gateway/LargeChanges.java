@@ -29,8 +29,7 @@ final class LargeChanges {
     fewestPairs = ChangeSize.maxPairs(sharding) / LIMIT_SHARE;
   }
 
-  /// Saves a change in its turn. It refuses as `OVERLOADED` while a third of
-  /// the time is left.
+  /// Saves a change in its turn. It refuses as `OVERLOADED` while a third of the time is left.
   Saved inTurn(ChangeSize size, Idempotency idempotency, Deadline deadline, Supplier<Saved> save) {
     // One that was overtaken has had its turn, and other changes now wait for it.
     if (size.pairs() < fewestPairs || idempotency.wasOvertaken()) {

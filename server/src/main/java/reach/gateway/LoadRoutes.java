@@ -136,7 +136,10 @@ record LoadRoutes(
       LoadSize size = gauge.estimate(contentsIn(judged, scope, deadline), deadline);
       check(size, /* allowShrink= */ true);
       return large.inTurn(
-          changeOf(size), idempotency, deadline, () -> LoadCommit.retrying(this::attempt, deadline));
+          changeOf(size),
+          idempotency,
+          deadline,
+          () -> LoadCommit.retrying(this::attempt, deadline));
     }
 
     /// The guard goes by the segments' sizes, so no add may come between it and the commit. A fence

@@ -155,7 +155,8 @@ final class RevertRoute {
     RoaringBitmap restored = RoaringBitmap.or(pages.stream().map(RevertPage::segments).iterator());
     long rows = pages.stream().mapToLong(RevertPage::pairs).sum();
     SizeQuery.Total now = backend.queries().total(segments, deadline);
-    var size = new ChangeSize(
+    var size =
+        new ChangeSize(
             RoaringBitmap.orCardinality(restored, now.present()), rows + now.pairs(), sharding);
     size.check("the revert");
     return new Work(pages, LoadContents.of(rows, restored), size);

@@ -16,6 +16,7 @@ import org.opentest4j.AssertionFailedError;
 import org.roaringbitmap.RoaringBitmap;
 import reach.change.Change;
 import reach.change.Days;
+import reach.change.ErasureSlices;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
 import reach.sketch.Household;
@@ -37,9 +38,7 @@ class ComparisonTest {
   void theCopyThatLostDaysGivesWayWhileTheOtherHasThem() throws IOException {
     try (Store sound = reverted("sound");
         Store harmed = reverted("harmed")) {
-      do {
-        harmed.flush();
-      } while (harmed.compact(harmed.applied()));
+      settle(harmed);
       assertThat(givesWay(sound, harmed)).isFalse();
       assertThat(givesWay(harmed, sound)).isFalse();
 
@@ -87,13 +86,39 @@ class ComparisonTest {
         }
         apply(store, new Change.Redate(Days.NONE, other), new Change.Commit(LOAD + 1, DAY, other));
       }
-      do {
-        sound.flush();
-      } while (sound.compact(sound.applied()));
+      mergeDaysOfTheFirst(sound, harmed);
 
       assertThat(givesWayInOneRange(sound, harmed, sound)).isFalse();
       assertThat(givesWayInOneRange(harmed, sound, sound)).isTrue();
     }
+  }
+
+  @Test
+  void copiesThatDifferOnlyInTheirMergesAgree() throws IOException {
+    try (Store merged = reverted("merged");
+        Store unmerged = reverted("unmerged")) {
+      mergeDaysOfTheFirst(merged, unmerged);
+      assertThat(givesWay(merged, unmerged)).isFalse();
+      assertThat(givesWay(unmerged, merged)).isFalse();
+    }
+  }
+
+  /// One purge settles the recent days, and a later one merges them.
+  private static void mergeDaysOfTheFirst(Store first, Store second) throws IOException {
+    for (String id : List.of("h2", "h6", "h10")) {
+      byte[] erasure = ErasureSlices.of(List.of(Household.of(id)), new Sharding(1, 1))[0];
+      first.apply(List.of(erasure));
+      second.apply(List.of(erasure));
+      settle(first);
+    }
+    assertThat(first.digest(first.applied(), 0, Integer.MAX_VALUE).exposed()).isEmpty();
+    assertThat(second.digest(second.applied(), 0, Integer.MAX_VALUE).exposed()).isNotEmpty();
+  }
+
+  private static void settle(Store store) throws IOException {
+    do {
+      store.flush();
+    } while (store.compact(store.applied()));
   }
 
   @Test

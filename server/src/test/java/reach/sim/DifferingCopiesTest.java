@@ -38,24 +38,24 @@ class DifferingCopiesTest {
   }
 
   @Test
-  void aPausedPeerIsWaitedForOnceAndComparedWhenItGoesOn() {
+  void aHungPeerIsWaitedForOnceAndComparedWhenItGoesOn() {
     play(
         new Shape(6, 3, 3, 3, 1, 8, 6),
         cluster -> {
           cluster.await("truncation", () -> !cluster.progress().logIsWhole());
-          SimNode paused = cluster.holders(0).getFirst();
           SimNode harmed = cluster.holders(0).get(1);
-          paused.process.freeze(Duration.ofSeconds(50));
+          cluster.network.slowness.put("shard.digest", Duration.ofSeconds(30));
           harmed.kill();
           harmed.undatedPairs = 1;
           harmed.start();
 
-          cluster.passSeconds(40);
+          cluster.passSeconds(20);
           assertThat(cluster.status().nodes())
               .extracting(ClusterStatus.Node::converting)
               .containsOnlyNulls();
 
           int offers = offersIn(cluster);
+          cluster.network.slowness.clear();
           cluster.await("a rebuild", () -> offersIn(cluster) > offers);
         });
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Reason;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
@@ -19,8 +20,9 @@ import reach.runtime.Versioned;
 
 /// A command that a gateway sent for a valid token reaches the catalog after its end.
 class BearerTest {
+  private static final long END_MILLIS = Long.MAX_VALUE / 2;
   private static final Token TOKEN =
-      new Token("ann", Token.Role.OPERATOR, "01", null, new Token.Term(60, 500));
+      new Token("ann", Token.Role.OPERATOR, "01", null, new Token.Term(60, END_MILLIS));
   private static final ChangeRequest ANNS = ChangeRequest.PLAIN.sentWith(TOKEN.sha256());
 
   private final ManifestMachine machine = new ManifestMachine(Configs.of(4, 4, 2));
@@ -45,7 +47,7 @@ class BearerTest {
 
   @Test
   void itsBlockIsRejectedOnceATickSaysThatItHasExpired() {
-    apply(new Command.Tick(0, 1, 60, 500L));
+    apply(new Command.Tick(0, 1, 60, END_MILLIS));
     machine.restore(machine.save());
 
     assertThat(apply(commit).verdicts())
@@ -54,9 +56,23 @@ class BearerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "only a tick tells the catalog the time of day",
+      withExceptions = AssertionError.class)
+  void aCommitThatComesBeforeTheFirstTickAfterItsTokensEndIsRejected() {
+    var ended = new Token("bob", Token.Role.PRODUCER, "02", null, new Token.Term(60, 1));
+    apply(new Command.AddToken(machine.layout().view().version(), ended));
+    var block = new Block(new BlockId(0, 2), 1, 100, List.of("n0"));
+
+    apply(new Command.Commit(block, List.of(ChangeRequest.PLAIN.sentWith(ended.sha256()))));
+
+    assertThat(machine.progress().snapshot()).isZero();
+  }
+
+  @Test
   void aLeaderWhoseClockRanAheadEndsNoTokenForGood() {
-    apply(new Command.Tick(0, 1, 60, 500L));
-    apply(new Command.Tick(1, 2, 60, 499L));
+    apply(new Command.Tick(0, 1, 60, END_MILLIS));
+    apply(new Command.Tick(1, 2, 60, END_MILLIS - 1));
 
     assertThat(apply(commit).number()).isPositive();
   }

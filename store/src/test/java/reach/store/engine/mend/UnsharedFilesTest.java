@@ -2,6 +2,7 @@ package reach.store.engine.mend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.change.Change;
 import reach.change.PairBatch;
@@ -156,6 +158,46 @@ class UnsharedFilesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a copy keeps its mended tables only with its load, and lends none without them",
+      withExceptions = AssertionError.class)
+  void copiesWhoseTablesAndOldLoadsAreAllDamagedMendEachOther() throws IOException {
+    enlargeTheLoad();
+    ClosedCopy first = copy(200, log.size());
+    // So many that the tables are saved again, and cannot be spliced with the first's.
+    log.add(Stores.randomPairs(9, 12_000, 300, 400, false));
+    ClosedCopy second = copy(200, log.size());
+    overwrite(tablesOf(first), 2 * SECTOR, new byte[SECTOR]);
+    overwrite(tablesOf(second), 13 * SECTOR, new byte[SECTOR]);
+    overwrite(largestStagedRunOf(first), SECTOR, new byte[SECTOR]);
+    overwrite(largestStagedRunOf(second), 9 * SECTOR, new byte[SECTOR]);
+
+    // It may take a round for the tables, and one for the load.
+    var _ = catchThrowable(() -> first.mend(second));
+    assertThat(catchThrowable(() -> second.mend(first))).isNull();
+    assertCommitsTheLoad(second);
+  }
+
+  private void enlargeTheLoad() {
+    var pairs = new PairBatch();
+    var random = new Random(1);
+    IntStream.range(0, 8_000)
+        .forEach(_ -> pairs.add(Household.of("h" + random.nextInt(900)), random.nextInt(40)));
+    log.add(SliceFormat.write(new Change.Declare(LOAD, IntStream.range(0, 40).toArray())));
+    log.add(pairs.slices(new Sharding(1, 1), LOAD)[0]);
+  }
+
+  private static Path largestStagedRunOf(ClosedCopy copy) throws IOException {
+    return copy.index()
+        .tree(TreeName.staged(LOAD, 0))
+        .runs()
+        .max(Comparator.comparingLong(Run::records))
+        .orElseThrow()
+        .file()
+        .path();
+  }
+
+  @Test
   void tablesAreRefusedIfTheirHouseholdsAreNowhere() throws IOException {
     ClosedCopy damaged = copy(200, log.size());
     overwrite(tablesOf(damaged), SECTOR, new byte[SECTOR]);
@@ -164,24 +206,11 @@ class UnsharedFilesTest {
 
   @Test
   void anOldLoadIsJoinedFromCopiesThatLackDifferentPages() throws IOException {
-    var pairs = new PairBatch();
-    var random = new Random(1);
-    IntStream.range(0, 8_000)
-        .forEach(_ -> pairs.add(Household.of("h" + random.nextInt(900)), random.nextInt(40)));
-    log.add(SliceFormat.write(new Change.Declare(LOAD, IntStream.range(0, 40).toArray())));
-    log.add(pairs.slices(new Sharding(1, 1), LOAD)[0]);
+    enlargeTheLoad();
     ClosedCopy damaged = copy(200, log.size());
     ClosedCopy first = damaged.twin();
     ClosedCopy second = damaged.twin();
-    Path run =
-        damaged
-            .index()
-            .tree(TreeName.staged(LOAD, 0))
-            .runs()
-            .max(Comparator.comparingLong(Run::records))
-            .orElseThrow()
-            .file()
-            .path();
+    Path run = largestStagedRunOf(damaged);
     overwrite(first.dir().resolve(run.getFileName()), SECTOR, new byte[SECTOR]);
     overwrite(second.dir().resolve(run.getFileName()), 9 * SECTOR, new byte[SECTOR]);
     Files.delete(run);
