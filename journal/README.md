@@ -453,6 +453,15 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A name or price was lost when two files of details came from two copies](bugs/repeated-detail-lost-in-a-mend.md)
 - [A commit, revert or deletion that needed more disk than was free stopped the replicas](bugs/large-change-fills-shard-disks.md)
 - [Healing let one harmed copy replace two sound ones, and `status` did not wait for it](bugs/healing-drops-sound-pairs.md)
+- [A commit that was held up landed after its token had expired](bugs/expired-tokens-commit-lands.md)
+- [During an upgrade, a live pin got 410 while its gateway was starting](bugs/starting-gateway-makes-a-pin-gone.md)
+- [Healing took another segment's revert for evidence, and hidden days for none](bugs/healing-misreads-its-evidence.md)
+- [A paused shard node held up `reach upgrade`](bugs/hung-peer-holds-up-the-upgrade.md)
+- [One large segment could not be deleted from disks that had room for that](bugs/dense-segment-cannot-be-deleted.md)
+- [A gateway that died in a long revert's turn held all adds](bugs/reverts-turn-outlasts-its-gateway.md)
+- [A node with 70 replicas and a small heap died during a load](bugs/many-replicas-fill-a-small-heap.md)
+- [Two faults that can each be mended lose a group together](bugs/two-mendable-faults-lose-a-group.md)
+- [Suspected losses and crashes that did not show](bugs/suspected-losses-were-tried.md)
 - [A verbatim feed in another case counted twice](bugs/verbatim-digests-count-twice.md)
 - [A node that could not write `members/` took a vote, and never started again](bugs/vote-for-a-node-that-cannot-keep-it.md)
 - [A wide Parquet file was fetched from S3 once for each column of text](bugs/wide-parquet-is-fetched-for-each-column.md)

@@ -10,7 +10,7 @@
 
 **Options that lost.** Revoking expired tokens would let one clock that runs ahead destroy them all. A check by the leader before it logs a command would also refuse the repeat of a commit that has been made.
 
-**What is left.** A commit is saved if it comes before the first tick after the token's end, as one that waits at a paused leader may. An independent test of the catalog showed that with a pause until 2 s after the end. It needs a time on each of Raft's entries.
+**What is left.** A commit is saved if it comes before the first tick after the token's end, as one that waits at a paused leader may. An independent test of the catalog showed that before the fix, with a pause until 2 s after the end. Its one run since got 401, but nothing makes the tick come first. It needs a time on each of Raft's entries.
 
 **Cost.** One field in a tick and in the checkpoint, at level 8.
 
