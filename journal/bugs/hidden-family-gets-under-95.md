@@ -47,7 +47,7 @@ The final form, with the other fixes to the planner, against 0.7.0 on 108M pairs
 
 The benchmark on flat data then had no refusal and a longest wait of 11 s, at 132 core-ms a plan against 0.7.0's 115. Each was run once.
 
-## When a trial is needless
+## A failed try to leave out trials
 
 Trials broke seven limits on scanned pairs in `NearTieTest`. In all seven there is no target, and the challenge reads the whole crowd. I expected that to be enough.
 It is not: of 953 plans without trials, on random catalogs with a hidden family, no target and up to about 8,000 segments, 13 got under 95%. It depends on `Challenge`'s signal:
@@ -60,5 +60,12 @@ It is not: of 953 plans without trials, on random catalogs with a hidden family,
 | 20 to 30 | 97.5% | |
 | over 30 | 99.3% | five, with 40 to 177 |
 
-So the trial is left out from a signal of 36, if the crowd was peeled whole. Of 1,131 default plans on new catalogs with small crowds, 32 were then unproved, and the worst got 97.6%.
-Five limits hold again. The other two, and most of the rise in `WorkTest`'s budgets, are the price of finding families.
+So `5edd2980` left the trial out from a signal of 36, if the crowd was peeled whole. Of 1,131 default plans on new catalogs with small crowds, 32 were then unproved, and the worst got 97.6%.
+Five limits held again.
+
+An independent test of that change then got 86% to 88% in nine plans of nine, which had been proved before. Its catalogs have disjoint bands that shrink to a third of the size of the unrelated segments around them.
+The crowd has only segments of about the picks' size, so it lacked the later bands, which give all the lead. I had taken a clear view of the crowd for a clear view of every family.
+
+The change was undone. `HardCatalogTest.familyThatShrinksOutOfItsCrowdIsFoundByATrial` gets 87.3% with it.
+Also asking that the challenge read every segment larger than the last gain passed the tester's 120 plans. That was not kept: it too rests only on the catalogs tried, while a trial counts.
+All seven limits, and most of the rise in `WorkTest`'s budgets, are the price of finding families.

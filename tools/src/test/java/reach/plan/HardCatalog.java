@@ -370,6 +370,35 @@ enum HardCatalog {
     data.add("bought", data.fresh(50));
   }
 
+  /// Disjoint bands among unrelated segments. Each of the first just beats what any of those would
+  /// add, so the later ones, which give the family its lead, are far smaller than the crowd's.
+  static Ask addShrinkingBands(SetSystem data) {
+    Random random = new Random(17);
+    int[] homes = data.fresh(200_000);
+    int[][] crowd = new int[1_200][];
+    for (int other = 0; other < crowd.length; other++) {
+      crowd[other] = filled(new int[0], 1_333, homes, random);
+      data.add("m/other/" + other, crowd[other]);
+    }
+    int bands = 0;
+    for (int start = 0, size = 0; start < homes.length; start += size) {
+      if (start < 140_000) {
+        size = (int) (1.005 * mostFrom(homes[start], crowd)) + 1;
+      }
+      int end = Math.min(homes.length, start + size);
+      data.add("m/band/" + bands++, Arrays.copyOfRange(homes, start, end));
+    }
+    return from(bands);
+  }
+
+  /// The most households from `first` on that any of the segments has.
+  private static int mostFrom(int first, int[][] segments) {
+    return Arrays.stream(segments)
+        .mapToInt(segment -> (int) Arrays.stream(segment).filter(home -> home >= first).count())
+        .max()
+        .orElseThrow();
+  }
+
   /// The known households, and others of `homes` at random, up to exactly `size`.
   private static int[] filled(int[] known, int size, int[] homes, Random random) {
     IntStream drawn = random.ints(0, homes.length).map(place -> homes[place]);

@@ -148,6 +148,17 @@ class HardCatalogTest {
     }
   }
 
+  /// The challenge peels the whole crowd on a large sample, but the later bands are not in it.
+  @Test
+  void familyThatShrinksOutOfItsCrowdIsFoundByATrial() throws IOException {
+    PlanRequest request = HardCatalog.addShrinkingBands(data).request();
+    try (Lab lab = new Lab(data.source(), dir)) {
+      for (long seed = 0; seed < SEEDS; seed++) {
+        expectItOfTheDefaultPlan(lab, request, seed);
+      }
+    }
+  }
+
   @Test
   void familyInACrowdTooDearForATrialIsLeftUnprovedUnlessAProofIsAskedFor() throws IOException {
     PlanRequest request = addHiddenFamily(/* graded= */ 30);

@@ -28,6 +28,41 @@ class NearTieByDefaultTest extends NearTieTest {
   @Test
   @Override
   @ExpectedToFail(withExceptions = TrialReadsTheCrowd.class)
+  void unrelatedSegmentsAreNotCountedExactly() throws IOException {
+    super.unrelatedSegmentsAreNotCountedExactly();
+  }
+
+  @Test
+  @Override
+  @ExpectedToFail(withExceptions = TrialReadsTheCrowd.class)
+  void topicsAreNotReadWhole() throws IOException {
+    super.topicsAreNotReadWhole();
+  }
+
+  @Test
+  @Override
+  @ExpectedToFail(withExceptions = TrialReadsTheCrowd.class)
+  void regionsAreNotReadWhole() throws IOException {
+    super.regionsAreNotReadWhole();
+  }
+
+  @Test
+  @Override
+  @ExpectedToFail(withExceptions = TrialReadsTheCrowd.class)
+  void unrelatedSegmentsBesideSmallSetsOfOthersAreNotReadWhole() throws IOException {
+    super.unrelatedSegmentsBesideSmallSetsOfOthersAreNotReadWhole();
+  }
+
+  @Test
+  @Override
+  @ExpectedToFail(withExceptions = TrialReadsTheCrowd.class)
+  void regionsBesideNationalSegmentsAreNotReadWhole() throws IOException {
+    super.regionsBesideNationalSegmentsAreNotReadWhole();
+  }
+
+  @Test
+  @Override
+  @ExpectedToFail(withExceptions = TrialReadsTheCrowd.class)
   void regionsOfUnequalSizeAreNotReadWhole() throws IOException {
     super.regionsOfUnequalSizeAreNotReadWhole();
   }
