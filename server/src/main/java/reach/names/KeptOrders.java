@@ -5,12 +5,14 @@ import static reach.names.NameText.CHUNK;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.runtime.Disk;
 
 /// The chunks' orders, kept so that the next start need not sort them. Each chunk has a file that
 /// is named by its number, little-endian:
@@ -23,9 +25,11 @@ final class KeptOrders implements OrderCache {
   private static final Logger LOG = LoggerFactory.getLogger(KeptOrders.class);
   private static final int ORDER_BYTES = CHUNK * Character.BYTES;
 
+  private final Disk disk;
   private final Path folder;
 
-  KeptOrders(Path folder) {
+  KeptOrders(Disk disk, Path folder) {
+    this.disk = disk;
     this.folder = folder;
   }
 
@@ -53,11 +57,28 @@ final class KeptOrders implements OrderCache {
     file.asCharBuffer().put(order);
     file.putLong(ORDER_BYTES, seal(file.array(), digest));
     try {
-      Files.createDirectories(folder);
-      Files.write(fileOf(chunk), file.array());
+      if (hasRoom()) {
+        Files.createDirectories(folder);
+        Files.write(fileOf(chunk), file.array());
+      }
     } catch (IOException failure) {
       LOG.debug("the next start will sort chunk {} of the names again", chunk, failure);
     }
+  }
+
+  /// Deletes them all if the disk is down to its reserve, which the names themselves may need.
+  void giveWay() {
+    try {
+      if (!hasRoom()) {
+        disk.delete(folder);
+      }
+    } catch (IOException | UncheckedIOException failure) {
+      LOG.debug("the names' orders stay until the next try", failure);
+    }
+  }
+
+  private boolean hasRoom() throws IOException {
+    return disk.spareBytes(folder.resolveSibling(".")) > 0;
   }
 
   /// How many of the first chunks have a file, sound or not.

@@ -3,6 +3,7 @@ package reach.names;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -34,14 +35,22 @@ final class NameKeeper {
   private final long seed;
   private final Copy text;
   private final Copy locators;
+  private final KeptOrders orders;
   private final Thread thread;
   private Mark kept = Mark.START;
 
   NameKeeper(
-      Disk disk, Path folder, long seed, Region text, Region locators, Supplier<Mark> reached) {
+      Disk disk,
+      Path folder,
+      long seed,
+      Region text,
+      Region locators,
+      KeptOrders orders,
+      Supplier<Mark> reached) {
     this.disk = disk;
     this.folder = folder;
     this.seed = seed;
+    this.orders = orders;
     this.text = new Copy(text, folder.resolve(KeptNames.TEXT));
     this.locators = new Copy(locators, folder.resolve(KeptNames.LOCATORS));
     thread = Thread.ofPlatform().name("keep-names").daemon().unstarted(() -> run(reached));
@@ -68,6 +77,7 @@ final class NameKeeper {
 
   /// Brings the copies up to a mark, if it has enough new names. Returns how long to pause.
   synchronized Duration step(Mark mark, int leastNewNames) throws InterruptedException {
+    orders.giveWay();
     try {
       if (mark.names() - kept.names() >= leastNewNames) {
         extend(mark);
@@ -75,7 +85,7 @@ final class NameKeeper {
         requireRoom(kept);
       }
       return Timing.CHECK_PERIOD;
-    } catch (IOException failure) {
+    } catch (IOException | UncheckedIOException failure) {
       if (!Thread.currentThread().isInterrupted()) {
         LOG.debug("the names cannot be kept for the next start", failure);
         drop();
@@ -113,7 +123,7 @@ final class NameKeeper {
     locators.forget();
     try {
       disk.delete(folder);
-    } catch (IOException failure) {
+    } catch (IOException | UncheckedIOException failure) {
       LOG.debug("the kept names stay until the next try", failure);
     }
   }

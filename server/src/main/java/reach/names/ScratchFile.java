@@ -42,8 +42,9 @@ final class ScratchFile implements Region {
     MemoryAdvice.NO_READ_AHEAD.give(memory);
   }
 
-  private static boolean canUseUp(Path file) {
+  private static boolean canUseUp(Path file) throws IOException {
     return Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)
+        && Integer.valueOf(1).equals(Files.getAttribute(file, "unix:nlink"))
         && Files.isReadable(file)
         && Files.isWritable(file)
         && Files.isWritable(file.resolveSibling("."));

@@ -143,16 +143,7 @@ class KeptNamesTest {
   @Test
   void theCopiesGoBeforeTheDiskIsFullAndReturnWithRoom() throws Exception {
     var spare = new AtomicLong(1_000);
-    Disk real = new SystemDisk();
-    var disk =
-        (Disk)
-            Proxy.newProxyInstance(
-                Disk.class.getClassLoader(),
-                new Class<?>[] {Disk.class},
-                (_, method, arguments) ->
-                    method.getName().equals("spareBytes")
-                        ? spare.get()
-                        : method.invoke(real, arguments));
+    Disk disk = withSpare(spare);
     logAnew("a", "b");
     try (var dictionary = new Dictionary(disk, dir, catalog, 10)) {
       assertHasTheLog(dictionary);
@@ -162,6 +153,43 @@ class KeptNamesTest {
         assertThat(Files.exists(kept(KeptNames.TEXT))).isEqualTo(bytes == 1_000);
       }
     }
+  }
+
+  @Test
+  void theOrdersGoTooAndAreNotWrittenIntoTheReserve() throws Exception {
+    var spare = new AtomicLong(1L << 30);
+    Path orders = dir.resolve("orders");
+    try (var dictionary = new Dictionary(withSpare(spare), dir, catalog, 80_000)) {
+      for (int from = 0; from < 80_000; from += 20_000) {
+        log(names(from, from + 20_000));
+      }
+      await().atMost(patient().remaining()).until(() -> Files.exists(orders.resolve("0")));
+      spare.set(-1);
+      dictionary.keepNow();
+      assertThat(orders).doesNotExist();
+    }
+    new KeptOrders(withSpare(spare), orders).keep(0, 0, new char[NameText.CHUNK]);
+    assertThat(orders).doesNotExist();
+  }
+
+  @Test
+  void aCopyThatHasAnotherNameIsNotMapped() throws Exception {
+    logAnew("a", "b");
+    var _ = entriesReplayedByAStart();
+    Files.createLink(dir.resolve("link"), kept(KeptNames.TEXT));
+    assertThat(entriesReplayedByAStart()).isPositive();
+  }
+
+  private static Disk withSpare(AtomicLong spare) {
+    Disk real = new SystemDisk();
+    return (Disk)
+        Proxy.newProxyInstance(
+            Disk.class.getClassLoader(),
+            new Class<?>[] {Disk.class},
+            (_, method, arguments) ->
+                method.getName().equals("spareBytes")
+                    ? spare.get()
+                    : method.invoke(real, arguments));
   }
 
   private void damageAsIfCopied(String file, int at) throws IOException {

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reach.runtime.SystemDisk;
 
 class KeptOrdersTest {
   private static final List<String> PREFIXES = List.of("vendor7", "vendor12/topic3", "z");
@@ -108,7 +109,7 @@ class KeptOrdersTest {
       MemorySegment text = arena.allocate(32L * names.size());
       MemorySegment locators =
           arena.allocate((long) NameText.LOCATOR_BYTES * names.size(), Long.BYTES);
-      var orders = new KeptOrders(dir.resolve("orders"));
+      var orders = new KeptOrders(new SystemDisk(), dir.resolve("orders"));
       var table = new NameTable(() -> text, () -> locators, orders, starts++, names.size(), arena);
       inLists(names).forEach(table::addAll);
       assertThat(table.withPrefixes(PREFIXES).toArray())
