@@ -35,17 +35,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 
 ### Plans
 
-- [`AWS_CA_BUNDLE` was ignored](bugs/ca-bundle-is-ignored.md)
-- [More failed exports replaced their segments](bugs/failed-parts-replace-segments.md)
-- [An S3 folder named `data` was refused to keys for just that folder](bugs/folder-named-data-is-refused.md)
-- [A Kafka consumer replayed a mirror, or a topic whose offsets and folder were lost](bugs/kafka-consumer-replays-a-mirror.md)
-- [A shared link was refused to a team that covered its pool](bugs/link-names-ids-outside-its-pool.md)
 - [A plan in a local target stopped far short of `k`](bugs/plan-stops-short-in-target.md)
 - [A plan among 16,000 disjoint segments was never answered](bugs/plan-among-disjoint-segments-never-ends.md)
-- [Parquet and JSON still loaded rows that text refuses](bugs/records-skip-more-checks-of-text.md)
-- [A refusal of one copy of a batch passed for the verdict on all](bugs/refusal-of-one-copy-speaks-for-all.md)
-- [A restarted Kafka consumer skipped messages after a broker lost its log's end](bugs/restarted-kafka-consumer-misses-a-lost-end.md)
-- [Files of segments and rate cards were still misread](bugs/sheets-of-segments-misread.md)
 - [With a high `sketch_pairs`, "exact greedy" dropped a third of the pool](bugs/small-pool-cut-short.md)
 - [A small pool of many tiny segments was too dear for 80 planners](bugs/small-pool-of-many-segments-is-dear.md)
 - [Counting a plan exactly changed its picks](bugs/exact-count-changes-picks.md)
@@ -271,7 +262,6 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A dead shard node whose group has nowhere to go pins the log](bugs/dead-node-with-no-successor-pins-the-log.md)
 - [Two damaged copies on full disks waited for each other](bugs/two-damaged-copies-wait-for-each-other.md)
 - [A purge could wait for two pin periods](bugs/purge-waits-two-pin-periods.md)
-- [After every node was killed, plans waited over 30 s for the names](bugs/plans-wait-for-names-after-an-outage.md)
 - [Small batches fill the log long before its disks](bugs/log-full-of-small-blocks.md)
 - [A gateway that was cut off from the leader alone refused every batch](bugs/gateway-cut-from-the-leader-refuses-batches.md)
 - [A gateway that was cut off from the leader could not learn the history or the era](bugs/new-gateway-cut-from-the-leader.md)
@@ -313,6 +303,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 
 ### Fixed or tried for 0.8.0
 
+- [The turns of abandoned changes made each other longer](bugs/abandoned-turns-feed-each-other.md)
 - [After an accepted loss, the voters waited for the gone nodes again](bugs/accepted-loss-awaits-gone-nodes-again.md)
 - [An accepted loss did not revive a catalog from before a change of voters](bugs/accepted-loss-elects-by-former-voters.md)
 - [Adding a pod undid `--reissue-days`](bugs/adding-a-pod-undoes-reissue-days.md)
@@ -321,18 +312,21 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A backup to another place hid a roll-back](bugs/backup-elsewhere-hides-a-roll-back.md)
 - [A backup had the case of digests from its end](bugs/backup-has-a-later-case.md)
 - [A digest in Base64 counted apart from its hexadecimal form](bugs/base64-digests-count-twice.md)
-- [A flag of `1.0` and `0.0` loaded as adds](bugs/float-flags-load-as-adds.md)
-- [One team could use all the feeds](bugs/one-team-uses-all-feeds.md)
-- [Twenty UUID segments were taken for swapped columns](bugs/few-uuid-segments-look-swapped.md)
+- [`AWS_CA_BUNDLE` was ignored](bugs/ca-bundle-is-ignored.md)
+- [`check` could not read a pod's volumes](bugs/check-cannot-run-in-a-pod.md)
 - [`check` failed on a disk that was mounted read-only](bugs/check-needs-a-writable-disk.md)
 - [`check` did not read `members/`](bugs/check-skips-members.md)
+- [A deletion missed a segment that a load got during its commit's turn](bugs/commit-in-its-turn-hides-a-new-segment.md)
 - [A file's counter was taken for a part of its time](bugs/counter-taken-for-minutes.md)
+- [A request that was cut off in its headers sometimes got 400](bugs/cut-headers-get-a-final-refusal.md)
 - [A broken connection to S3 passed for an answer](bugs/cut-reply-of-s3-passes-for-an-answer.md)
 - [A damaged certificate barred a new authority](bugs/damaged-certificate-bars-a-new-authority.md)
 - [Under a rule of expiry, one flipped bit in each copy's change log lost the group](bugs/dated-parts-cannot-be-mended.md)
 - [A plan missed a dear segment that fits only after a cheaper one](bugs/dear-segment-that-fits-after-a-runner-up.md)
+- [One large segment could not be deleted from disks that had room for that](bugs/dense-segment-cannot-be-deleted.md)
 - [A replica that gave way to a sounder one copied a harmed one](bugs/differing-replica-copies-a-harmed-peer.md)
 - [A log node's drain did not end while a replica was down](bugs/drain-of-a-log-node-never-ends.md)
+- [A drain with no room elsewhere waited and did not say why](bugs/drain-with-no-room-says-nothing.md)
 - [On top of a bought plan, `quality_floor` is false](bugs/earlier-picks-lower-the-ceiling.md)
 - [A question that holds an earlier plan's picks gets a reach up to 3.9% out](bugs/earlier-picks-sway-the-reach.md)
 - [Ended rows loaded as adds](bugs/ended-rows-under-usual-names.md)
@@ -340,8 +334,15 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A restore undoes erasures made after the last backup](bugs/erasure-after-the-last-backup.md)
 - [An erasure took its household's days from earlier snapshots](bugs/erasure-takes-days-from-pinned-snapshots.md)
 - [A list that held only an error message replaced its segment](bugs/error-text-replaces-a-segment.md)
+- [The page's exact count of a saved plan left out a pick](bugs/exact-count-drops-a-deleted-pick.md)
+- [Pods whose certificate had expired could not be rolled](bugs/expired-pods-cannot-be-rolled.md)
+- [A commit that was held up landed after its token had expired](bugs/expired-tokens-commit-lands.md)
+- [More failed exports replaced their segments](bugs/failed-parts-replace-segments.md)
 - [`scripts/faults` did not compile](bugs/fault-script-does-not-compile.md)
+- [Twenty UUID segments were taken for swapped columns](bugs/few-uuid-segments-look-swapped.md)
 - [A finished partition was refused while another was written](bugs/finished-partition-is-refused.md)
+- [A flag of `1.0` and `0.0` loaded as adds](bugs/float-flags-load-as-adds.md)
+- [An S3 folder named `data` was refused to keys for just that folder](bugs/folder-named-data-is-refused.md)
 - [`forget` in a pod forgot the node, and then failed](bugs/forget-fails-in-a-pod.md)
 - [A former voter blocked a rebuild](bugs/former-voter-blocks-a-rebuild.md)
 - [A full live feed blocked moves and `status`](bugs/full-feed-blocks-status-and-moves.md)
@@ -354,29 +355,42 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Half of the shard nodes were emptied for lag](bugs/half-the-nodes-emptied-for-lag.md)
 - [With half of four voters dead, gateways did not refuse at once](bugs/half-the-voters-is-no-quorum.md)
 - [The harness did not notice that a fault had upgraded a gateway](bugs/harness-misses-an-early-upgrade.md)
+- [Healing let one harmed copy replace two sound ones, and `status` did not wait for it](bugs/healing-drops-sound-pairs.md)
+- [Healing took another segment's revert for evidence, and hidden days for none](bugs/healing-misreads-its-evidence.md)
+- [On slow shards, one token's batch timed out behind all of another's](bugs/held-batches-ignore-tokens.md)
 - [A hidden family leaves default plans at 91.5% of greedy](bugs/hidden-family-gets-under-95.md)
 - [One node's hung disk hung a restore](bugs/hung-disk-hangs-a-restore.md)
+- [A paused shard node held up `reach upgrade`](bugs/hung-peer-holds-up-the-upgrade.md)
 - [IDs above a header were skipped as its title](bugs/ids-above-a-header-skipped.md)
 - [A valid plan got 400, since include was checked without exclude.words](bugs/include-checked-without-exclude-words.md)
 - [Three exports that showed they were incomplete replaced a segment](bugs/incomplete-exports-replace-segments.md)
 - [`init` waited for a forgotten voter, and not for a missing one](bugs/init-waits-for-the-wrong-voters.md)
+- [A voter that was still joining counted in the vote on the date](bugs/joining-voter-counts-for-the-date.md)
 - [The Kafka consumer never committed a backfill, and stopped at empty households](bugs/kafka-backfill-never-commits.md)
+- [A Kafka consumer replayed a mirror, or a topic whose offsets and folder were lost](bugs/kafka-consumer-replays-a-mirror.md)
 - [The Kafka consumer stopped for a second Kafka, and for an aborted change](bugs/kafka-consumer-stops-for-nothing.md)
 - [The Kafka consumer skipped messages after its topic was made again](bugs/kafka-offsets-outlive-their-messages.md)
+- [The kept orders of the names took disk that the names needed](bugs/kept-orders-fill-a-disk.md)
 - [Keys with figures ran voters out of memory](bugs/keys-with-figures-fill-a-voter.md)
+- [A commit, revert or deletion that needed more disk than was free stopped the replicas](bugs/large-change-fills-shard-disks.md)
+- [`forget` took the last gateway](bugs/last-gateway-is-forgotten.md)
 - [One late Raft packet made the leader forget added voters](bugs/late-raft-notice-takes-voters-back.md)
 - [On millions of small like segments, 80 planners wait over 30 s](bugs/like-segments-outlast-the-30-seconds.md)
-- [A plan with a budget missed the one worth that spends it well](bugs/narrow-range-of-worths.md)
+- [A shared link was refused to a team that covered its pool](bugs/link-names-ids-outside-its-pool.md)
 - [Lists of segments were read as raw lines](bugs/lists-of-segments-read-raw.md)
 - [A stream whose header came early lost its guards](bugs/lone-header-of-a-stream.md)
 - [One legal plan ended a gateway with a heap of 384 MiB](bugs/long-answer-fills-the-heap.md)
 - [The case of stored IDs changed with no `--force`](bugs/look-alike-ids-change-case-unforced.md)
 - [Under lowest billing, plans took a segment's cost as fixed](bugs/lowest-billing-takes-costs-as-fixed.md)
+- [Pages of the manual left out each other's exceptions](bugs/manual-omits-its-exceptions.md)
+- [A node with 70 replicas and a small heap died during a load](bugs/many-replicas-fill-a-small-heap.md)
+- [2,000 rollouts ended a pin early](bugs/many-rollouts-end-a-pin.md)
 - [A mended replica lost the days that it had borrowed](bugs/mended-days-are-lost-at-a-purge.md)
 - [Some input is misread with no sign of it](bugs/misreadings-with-no-sign.md)
 - [Four more incomplete exports replaced their segments](bugs/more-incomplete-exports-replace-segments.md)
 - [A move whose target could not copy was never cancelled](bugs/move-that-cannot-copy-pins-the-log.md)
 - [A move to a third lagging node stuck](bugs/move-to-a-third-lagging-node-sticks.md)
+- [A plan with a budget missed the one worth that spends it well](bugs/narrow-range-of-worths.md)
 - [A new case of digests let erased households back in](bugs/new-case-undoes-an-erasure.md)
 - [A prefix's commit and a revert missed a segment that was first named just before them](bugs/new-segment-escapes-a-prefix.md)
 - [A sound node was blamed because its sources were down](bugs/node-blamed-for-absent-sources.md)
@@ -384,9 +398,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Offsets from UTC in files' names were ignored](bugs/offsets-in-file-names-ignored.md)
 - [An old backup under an absent mount turned the guard off](bugs/old-backup-passes-for-an-absent-mount.md)
 - [A copy of a voter's folder gave the secrets of issued tokens](bugs/old-folder-gives-token-secrets.md)
+- [One team could use all the feeds](bugs/one-team-uses-all-feeds.md)
 - [One token's large requests got other tokens' small ones refused](bugs/one-token-takes-a-class-of-memory.md)
-- [On slow shards, one token's batch timed out behind all of another's](bugs/held-batches-ignore-tokens.md)
-- [A request that was cut off in its headers sometimes got 400](bugs/cut-headers-get-a-final-refusal.md)
 - [A test of an outage failed by chance](bugs/outage-test-matches-a-new-message.md)
 - [Overlapping bands make a race take a round for each pick](bugs/overlapping-bands-take-a-round-a-pick.md)
 - [A test of an oversized body failed by chance](bugs/oversized-body-test-races-a-timeout.md)
@@ -399,6 +412,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A partition lost in silence to a rival column](bugs/partition-loses-to-a-column.md)
 - [One paused node made bulk batches wait over 3 s longer](bugs/paused-node-holds-bulk-batches.md)
 - [In a pool of over 200,000 segments, a plan stops at 29 picks of 600](bugs/plan-stops-short-on-sampled-rows.md)
+- [After every node was killed, plans waited over 30 s for the names](bugs/plans-wait-for-names-after-an-outage.md)
 - [A log node's poll stayed at a paused leader](bugs/poll-stays-at-a-paused-leader.md)
 - [A priced plan bought dear copies that added nobody](bugs/priced-plan-buys-dear-copies.md)
 - [A plan with a budget missed a family among more rivals than it could hold](bugs/priced-ties-among-too-many-rivals.md)
@@ -407,14 +421,18 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [The Python example died on a reply that was cut short](bugs/python-example-dies-on-a-cut-reply.md)
 - [Rate cards were misread or refused](bugs/rate-cards-misread.md)
 - [Nodes that could not serve were called ready](bugs/ready-but-unable-to-serve.md)
+- [Parquet and JSON still loaded rows that text refuses](bugs/records-skip-more-checks-of-text.md)
+- [A refusal of one copy of a batch passed for the verdict on all](bugs/refusal-of-one-copy-speaks-for-all.md)
+- [Adds stopped with no alert, and a failed restore was called healthy](bugs/refused-adds-raise-no-alert.md)
+- [A name or price was lost when two files of details came from two copies](bugs/repeated-detail-lost-in-a-mend.md)
 - [An erasure in the wrong form found everyone when it was repeated](bugs/repeated-erasure-finds-everyone.md)
 - [Replicas that 0.7.0 had left different stayed so, and gateways kept wrong sizes](bugs/replicas-that-0.7.0-left-different.md)
+- [A restarted Kafka consumer skipped messages after a broker lost its log's end](bugs/restarted-kafka-consumer-misses-a-lost-end.md)
 - [A node that kept restarting silenced `ReachQuorumLost`](bugs/restarts-silence-the-quorum-alert.md)
-- [Adds stopped with no alert, and a failed restore was called healthy](bugs/refused-adds-raise-no-alert.md)
-- [Pods whose certificate had expired could not be rolled](bugs/expired-pods-cannot-be-rolled.md)
-- [`check` could not read a pod's volumes](bugs/check-cannot-run-in-a-pod.md)
 - [A dead voter could not be replaced during a restore](bugs/restore-bars-a-change-of-voters.md)
+- [A restore or a revert dropped the days that a revert on 0.7.0 had hidden](bugs/restore-drops-hidden-days.md)
 - [After a revert under a rule of expiry, pairs lost their days and replicas came to differ](bugs/reverted-pairs-lose-their-days.md)
+- [A gateway that died in a long revert's turn held all adds](bugs/reverts-turn-outlasts-its-gateway.md)
 - [A revoked token's waiting requests were still carried out](bugs/revoked-tokens-requests-go-on.md)
 - [Printed objects, types, subtotals and null marks were saved](bugs/rows-that-are-no-pairs.md)
 - [A load from S3 gave up at one broken connection, and outwaited an outage many times](bugs/s3-load-gives-up-too-soon-or-too-late.md)
@@ -422,46 +440,33 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A screen under old bars settled a plan with a budget](bugs/screen-under-old-bars-settles-a-plan.md)
 - [An erasure missed the two households where lists were joined](bugs/seam-of-joined-lists.md)
 - [A setting barred a restore, and a restore forgot the pin period](bugs/settings-and-restores.md)
+- [Files of segments and rate cards were still misread](bugs/sheets-of-segments-misread.md)
 - [SIGTERM dropped a request whose headers were arriving](bugs/sigterm-drops-a-begun-request.md)
+- [During an upgrade, a live pin got 410 while its gateway was paused](bugs/silent-gateway-makes-a-pin-gone.md)
 - [Five voters on images of their machines lost batches while the sixth node was away](bugs/six-nodes-lose-a-batch-on-images.md)
+- [On a slow link, nearly all batches of issued tokens were refused](bugs/slow-link-stops-issued-tokens-batches.md)
 - [A restore that was run again opened with expired pairs](bugs/slower-restore-adds-swept-pairs.md)
 - [A heap that was too small for a node's replicas crashed it at every start](bugs/small-heap-crashes-at-every-start.md)
 - [Sound exports were refused, with advice that did harm](bugs/sound-exports-refused.md)
 - [One team's refused removals stalled every team's feed](bugs/stale-fence-stalls-every-team.md)
-- [Suspected hangs that did not show](bugs/suspected-hangs-were-tried.md)
-- [On a slow link, nearly all batches of issued tokens were refused](bugs/slow-link-stops-issued-tokens-batches.md)
-- [A batch that had timed out failed the others of its block](bugs/timed-out-batch-fails-its-block.md)
-- [2,000 rollouts ended a pin early](bugs/many-rollouts-end-a-pin.md)
-- [During an upgrade, a live pin got 410 while its gateway was paused](bugs/silent-gateway-makes-a-pin-gone.md)
-- [`forget` took the last gateway](bugs/last-gateway-is-forgotten.md)
-- [A voter that was still joining counted in the vote on the date](bugs/joining-voter-counts-for-the-date.md)
-- [The turns of abandoned changes made each other longer](bugs/abandoned-turns-feed-each-other.md)
-- [A deletion missed a segment that a load got during its commit's turn](bugs/commit-in-its-turn-hides-a-new-segment.md)
+- [During an upgrade, a live pin got 410 while its gateway was starting](bugs/starting-gateway-makes-a-pin-gone.md)
 - [`status` failed while the founding token was replaced](bugs/status-fails-while-the-founding-token-is-replaced.md)
 - [An interrupted revert left its load open, and its repeat started over](bugs/stopped-revert-leaves-its-load-open.md)
+- [A stray copy of the level's file stopped a node](bugs/stray-level-file-stops-a-node.md)
+- [Suspected hangs that did not show](bugs/suspected-hangs-were-tried.md)
+- [Suspected losses and crashes that did not show](bugs/suspected-losses-were-tried.md)
 - [A team's commit replaced a segment outside its prefixes](bugs/team-commits-a-foreign-segment.md)
 - [With a team's token, delete said "Deleted" when nothing matched](bugs/teams-delete-claims-success.md)
 - [A team's unmatched listed a prefix that its picks came from](bugs/teams-unmatched-names-a-matching-prefix.md)
+- [A batch that had timed out failed the others of its block](bugs/timed-out-batch-fails-its-block.md)
 - [A token could hold up its own revocation](bugs/token-delays-its-revocation.md)
 - [Two Kafka consumers reordered a pair that came from two partitions](bugs/two-kafka-consumers-reorder-a-pair.md)
+- [Two faults that can each be mended lose a group together](bugs/two-mendable-faults-lose-a-group.md)
 - [Two nearly full disks stopped all adds, though other nodes had room](bugs/two-nearly-full-disks-stop-all-adds.md)
 - [`load --op-column` reordered a pair whose UUID came in two cases](bugs/two-spellings-race-in-two-lanes.md)
 - [Two values in one cell loaded as one ID](bugs/two-values-in-one-cell.md)
 - [A group was lost when every copy had damage in its index, its tables or an open load](bugs/unshared-files-lose-a-group.md)
-- [A restore or a revert dropped the days that a revert on 0.7.0 had hidden](bugs/restore-drops-hidden-days.md)
-- [A stray copy of the level's file stopped a node](bugs/stray-level-file-stops-a-node.md)
-- [A name or price was lost when two files of details came from two copies](bugs/repeated-detail-lost-in-a-mend.md)
-- [A commit, revert or deletion that needed more disk than was free stopped the replicas](bugs/large-change-fills-shard-disks.md)
-- [Healing let one harmed copy replace two sound ones, and `status` did not wait for it](bugs/healing-drops-sound-pairs.md)
-- [A commit that was held up landed after its token had expired](bugs/expired-tokens-commit-lands.md)
-- [During an upgrade, a live pin got 410 while its gateway was starting](bugs/starting-gateway-makes-a-pin-gone.md)
-- [Healing took another segment's revert for evidence, and hidden days for none](bugs/healing-misreads-its-evidence.md)
-- [A paused shard node held up `reach upgrade`](bugs/hung-peer-holds-up-the-upgrade.md)
-- [One large segment could not be deleted from disks that had room for that](bugs/dense-segment-cannot-be-deleted.md)
-- [A gateway that died in a long revert's turn held all adds](bugs/reverts-turn-outlasts-its-gateway.md)
-- [A node with 70 replicas and a small heap died during a load](bugs/many-replicas-fill-a-small-heap.md)
-- [Two faults that can each be mended lose a group together](bugs/two-mendable-faults-lose-a-group.md)
-- [Suspected losses and crashes that did not show](bugs/suspected-losses-were-tried.md)
+- [`up --nodes` did not replace the role of a forgotten node](bugs/up-counts-forgotten-nodes.md)
 - [A verbatim feed in another case counted twice](bugs/verbatim-digests-count-twice.md)
 - [A node that could not write `members/` took a vote, and never started again](bugs/vote-for-a-node-that-cannot-keep-it.md)
 - [A wide Parquet file was fetched from S3 once for each column of text](bugs/wide-parquet-is-fetched-for-each-column.md)

@@ -18,4 +18,15 @@
 
 Other tenants took cores from both runs on small data, above all from 0.7.0's, and from its first on wide data. In the fixed build's run on small data, acknowledgements had a p99 of 4.2 s, against 0.3, and 3.2 s with wide lists. That was not traced, and did not show on wide data.
 
-Most of the extra pairs are probably those of trials, which look for hidden families. Small data at 2B pairs was not run. It was at the limit of 30 s before these fixes, and may now be past it.
+Most of the extra pairs are probably those of trials, which look for hidden families.
+
+## Small data at 2B pairs
+
+We feared that the fixes had taken it past 30 s. Each build ran once, with seed 9831, a warm-up of 30 s and a window of 30 s. Neither had a refusal.
+
+| build | p99, s | median, s | longest, s | plans a second | mean pairs scanned | ingest, a second | acknowledgements' p99, s |
+|---|---|---|---|---|---|---|---|
+| 0.7.0 | 3.5 | 1.6 | 15.1 | 48 | 7.9M | 1.64M | 8.9 |
+| `a5128514` | 6.8 | 3.1 | 22.1 | 24 | 19.8M | 2.08M | 1.6 |
+
+So slow acknowledgements on small data are not new. That build held fewer trials than the release does, since the rule that skipped some gave wrong plans and was undone.
