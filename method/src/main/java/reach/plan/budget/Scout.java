@@ -1,9 +1,11 @@
 package reach.plan.budget;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.plan.Bill;
 import reach.plan.Candidates;
@@ -11,6 +13,7 @@ import reach.plan.Context;
 import reach.plan.Memory;
 import reach.plan.Prices;
 import reach.plan.Problem;
+import reach.plan.Ranking;
 import reach.plan.SegmentLists;
 import reach.plan.Tariff;
 import reach.plan.pick.Sampler;
@@ -45,6 +48,9 @@ final class Scout {
   private static final int SEARCHED_PER_SLOT = 8;
 
   private static final int SEARCHED_BESIDES = 2_500;
+
+  /// The sizes of up to so many undercutters are looked up.
+  private static final int MOST_SIZED = 10_000;
 
   /// Related segments overlap more than a forecast has it, and so leave money for dearer ones.
   private static final double OVERLAPPING = 1.2;
@@ -227,7 +233,33 @@ final class Scout {
     // Those that win back little may still fit for it, and then count by all that they add.
     double share = Math.min(1, draft.list().sample.open() / (double) problem.population());
     Offers whole = seen.offers().withHouseholds(segment -> share * bands.sizeAtMost(segment));
-    return SegmentLists.join(choose(seen.offers(), List.of(bar), 1), whole.ladder(bar));
+    int[] chosen = SegmentLists.join(choose(seen.offers(), List.of(bar), 1), whole.ladder(bar));
+    int[] others = SegmentLists.without(seen.offers().many(bar, MOST_SIZED), chosen);
+    return SegmentLists.join(chosen, selfPaying(seen.offers(), others, bar.worth(), share));
+  }
+
+  /// The largest of some undercutters that win back all that they cost. Those fit however little
+  /// money is left, though thousands of others may win back more.
+  ///
+  /// @param seen with the households that each has in the included segments
+  /// @param paid the most that one of those households costs so far
+  /// @param share of a segment's other households that are likely to be in the target
+  private int[] selfPaying(Offers seen, int[] some, double paid, double share) {
+    var places =
+        new Int2IntOpenHashMap(
+            seen.segments(), IntStream.range(0, seen.segments().length).toArray());
+    long[] sizes = context.sizes(some);
+    Ranking byGain = context.ranking();
+    for (int i = 0; i < some.length; i++) {
+      int place = places.get(some[i]);
+      double held = seen.households()[place];
+      double gain = share * ((double) sizes[i] - held);
+      int price = seen.prices()[place];
+      if (gain > 0 && gain * price <= held * (paid - price)) {
+        byGain.add(some[i], gain, 0);
+      }
+    }
+    return byGain.best((int) (LISTED_PER_SLOT * problem.slots()));
   }
 
   /// What a search picks on a screen's own sample, of far more segments than a list could have.
