@@ -43,7 +43,14 @@ public final class Race {
   /// A trial may cost as much as this many of the dearest rounds that it could start with.
   private static final double TRIAL_ROUNDS = 16;
 
-  /// Either may also have this many rounds, which each wait for the slowest group.
+  /// A [vast crowd][#isVastCrowd] gets a trial if it has at most this many times
+  /// [Budgets#trialPairs]. That takes up to ten seconds of one core.
+  private static final double VAST_PAIRS = 1.5;
+
+  /// Its lists cost more than its pairs, so that trial may cost this many times the usual.
+  private static final double VAST_COST = 2;
+
+  /// Each may also have this many rounds, which each wait for the slowest group.
   private static final int SHORT_ROUNDS = 60;
 
   /// Fewer than this many rounds would settle too little to better a plan.
@@ -145,13 +152,23 @@ public final class Race {
     double most = (double) context.budgets.trialPairs();
     double round = plan.standing() == Outcome.Standing.UNSEARCHED ? most : most / 2;
     isTrial = true;
-    allowance = TRIAL_ROUNDS * round;
+    boolean vast = problem.pool().pairsAtMost() < VAST_PAIRS * most && isVastCrowd(plan);
+    allowance = TRIAL_ROUNDS * round * (vast ? VAST_COST : 1);
     if (problem.slots() > 2 * STEPS_AHEAD) {
       pace.hurry();
     }
     boolean affordable =
-        listing < most && cost(field) < round && staysShort(FEWEST_ROUNDS * costOfTarget());
+        (vast || (listing < most && cost(field) < round))
+            && staysShort(FEWEST_ROUNDS * costOfTarget());
     return affordable && !isProved(plan) ? follow(plan, Proof.PROMISED) : plan;
+  }
+
+  /// Whether the pool has more segments than other trials may list, with a mean size of half the
+  /// picks'. No sample shows a family there, as each member leads only once the last is picked.
+  private boolean isVastCrowd(Outcome plan) {
+    double count = (double) problem.pool().count();
+    return RACER_COST * count >= (double) context.budgets.trialPairs()
+        && 2 * problem.pool().pairsAtMost() / count >= sizeOf(plan.picks()) / plan.picks().length;
   }
 
   /// The plan if it reaches `share` of what greedy does, and otherwise greedy's picks.
