@@ -391,6 +391,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A move whose target could not copy was never cancelled](bugs/move-that-cannot-copy-pins-the-log.md)
 - [A move to a third lagging node stuck](bugs/move-to-a-third-lagging-node-sticks.md)
 - [A plan with a budget missed the one worth that spends it well](bugs/narrow-range-of-worths.md)
+- [Under lowest billing, plans left out segments that pay for themselves](bugs/self-paying-segments-are-left-out.md)
+- [A family among 220,000 like segments left plans at 90% to 95%](bugs/family-in-a-vast-crowd.md)
 - [A new case of digests let erased households back in](bugs/new-case-undoes-an-erasure.md)
 - [A prefix's commit and a revert missed a segment that was first named just before them](bugs/new-segment-escapes-a-prefix.md)
 - [A sound node was blamed because its sources were down](bugs/node-blamed-for-absent-sources.md)
