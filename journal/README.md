@@ -303,6 +303,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 
 ### Fixed or tried for 0.8.0
 
+- [One hidden day let a harmed copy replace two better ones](bugs/one-hidden-day-outvotes-two-copies.md)
 - [The turns of abandoned changes made each other longer](bugs/abandoned-turns-feed-each-other.md)
 - [After an accepted loss, the voters waited for the gone nodes again](bugs/accepted-loss-awaits-gone-nodes-again.md)
 - [An accepted loss did not revive a catalog from before a change of voters](bugs/accepted-loss-elects-by-former-voters.md)

@@ -124,18 +124,34 @@ class ComparisonTest {
   @Test
   void twoCopiesThatHideTheirDaysDoNotOutvoteOneThatReadsThem() throws IOException {
     try (Store sound = reverted("sound")) {
-      Function<Comparison.Range, DayDigest> hiding =
-          range -> {
-            DayDigest own = Uncheck.get(() -> range.digestIn(sound));
-            long hidden = own.exposed().values().stream().mapToLong(Long::longValue).sum();
-            return new DayDigest(own.byDay(), own.exposed(), hidden, own.hash() + hidden);
-          };
-      var comparison = new Comparison(0, 50_000, List.of(hiding, hiding));
+      var comparison = new Comparison(0, 50_000, List.of(hiding(sound), hiding(sound)));
       finish(comparison, sound);
 
       assertThat(comparison.differs()).isTrue();
       assertThat(comparison.sounder()).isEmpty();
     }
+  }
+
+  @Test
+  void hiddenDaysDoNotLetACopyThatLostARenewalWin() throws IOException {
+    try (Store whole = reverted("whole");
+        Store harmed = reverted("harmed")) {
+      renew(whole, "h0", DAY + 20);
+      apply(harmed);
+      var comparison = new Comparison(0, 50_000, List.of(hiding(whole), hiding(whole)));
+      finish(comparison, harmed);
+
+      assertThat(comparison.sounder()).isPresent();
+    }
+  }
+
+  /// A copy in which a merge of 0.7.0 has hidden the days of the reverted segment.
+  private static Function<Comparison.Range, DayDigest> hiding(Store sound) {
+    return range -> {
+      DayDigest own = Uncheck.get(() -> range.digestIn(sound));
+      long hidden = own.exposed().values().stream().mapToLong(Long::longValue).sum();
+      return new DayDigest(own.byDay(), own.exposed(), hidden, own.hash() + hidden);
+    };
   }
 
   @Test

@@ -48,6 +48,7 @@ public record DayDigest(
   public static DayDigest soundestOf(List<DayDigest> all, List<DayDigest> unrefuted) {
     DayDigest longest = Collections.max(unrefuted.isEmpty() ? all : unrefuted, BY_WHAT_LASTS);
     return unrefuted.stream()
+        .filter(each -> !longest.readsDaysHiddenBy(each))
         .filter(each -> 2 * all.stream().filter(each::differsFrom).count() < all.size())
         .filter(agreed -> !longest.hasRenewalsBeyond(agreed))
         .findFirst()
@@ -66,17 +67,14 @@ public record DayDigest(
         > 1;
   }
 
-  /// Whether it shows that the other is harmed. That is proof only between digests of one segment.
-  public boolean refutes(DayDigest other) {
-    return hasDaysDroppedBy(other) || (undated < other.undated && hidden() < other.hidden());
-  }
-
-  private long hidden() {
-    return undated - byDay.getOrDefault(Days.NONE, 0L);
+  /// Whether the two differ only in days that the other hides.
+  private boolean readsDaysHiddenBy(DayDigest other) {
+    return undated < other.undated && byDay.equals(other.byDay);
   }
 
   /// Whether it still has a day as a revert left it, and the other has fewer pairs of that day.
-  private boolean hasDaysDroppedBy(DayDigest other) {
+  /// That proves the other harmed, but only between digests of one segment.
+  public boolean refutes(DayDigest other) {
     return exposed.keySet().stream()
         .anyMatch(day -> exceeds(exposed, other.exposed, day) && exceeds(byDay, other.byDay, day));
   }
