@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.load.folder.Inputs;
 
 /// The lists, columns, IDs and file names that other tools write.
@@ -141,6 +142,15 @@ class ExportsTest {
         .contains("--ignore-column");
     assertThat(Loaded.text("segment,household,homeowner\na,h1,1\na,h2,0\n").saved()).hasSize(2);
     assertThat(Loaded.text("segment,household,flag\na,h1,1\na,h2,1\n").saved()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a flag is noticed only if it has both values",
+      withExceptions = AssertionError.class)
+  void rowsThatAllLackConsentAreNoAdds() {
+    assertThat(Loaded.text("segment,household,consent\na,h1,false\na,h2,false\n").pairs())
+        .isEmpty();
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -109,6 +110,18 @@ class ErasuresTest extends WithGateway {
       server.erasedAt = _ -> forms.stream().map(Household::of);
       assertThat(json(server.post("/v1/erasures", body), 200).has("in_other_encoding")).isFalse();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the other encoding is tried only if nobody is found",
+      withExceptions = AssertionError.class)
+  void soDoesAnErasureThatFindsSomebody() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    server.knownAt = _ -> Set.of(Household.of("h-1"), Household.of("ab".repeat(16)));
+    server.erasedAt = _ -> Stream.empty();
+    assertThat(post("", "h-1", "q6urq6urq6urq6urq6urqw==").body())
+        .contains("\"in_other_encoding\":1");
   }
 
   @Test
