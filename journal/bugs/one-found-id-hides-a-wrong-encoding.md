@@ -1,13 +1,13 @@
-# One found ID hides an erasure in the wrong encoding
-
-This is open.
+# One found ID hid an erasure in the wrong encoding
 
 **Found by** an independent test of the fixes to erasures.
 
-**How it shows.** `erase` of one digest in hex and 100 in Base64, all stored in hex, says `Found 1 of 101` and exits with 0.
+**How it showed.** `erase` of one digest in hex and 100 in Base64, all stored in hex, said `Found 1 of 101` and exited with 0.
 
-**Cause.** `ErasureRoutes.found` looks for the other encoding only if it finds nobody.
+**Cause.** `ErasureRoutes.found` looked for the other encoding only if it found nobody, and the command passed once it had found anybody.
 
-**The fix to try.** Look up the twin of every ID that was not found. The figure that a replay keeps must then hold all three counts.
+**Fix.** Every digest's other encoding is looked up, and the command fails if any has pairs. `--allow-unknown` does not waive that, since those households are known. Erasing the other form ends it.
 
-**Test.** `ErasuresTest.soDoesAnErasureThatFindsSomebody`, expected to fail.
+**Cost.** Up to two more look-ups for each digest, after the erasure is committed.
+
+**Tests.** `ErasuresTest.soDoesAnErasureThatFindsSomebody` and `CommandsTest.soDoesOneThatFindsSomebodyOrAllowsUnknownHouseholds`.

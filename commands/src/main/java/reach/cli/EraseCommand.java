@@ -142,16 +142,13 @@ public final class EraseCommand implements Callable<Integer> {
           "Earlier erasures named %s of the others, who may never have had pairs."
               .formatted(Words.grouped(erasedBefore.get())));
     }
-    if (found.get() > 0 || allowUnknown) {
-      return 0;
-    }
     if (inOtherEncoding.get() > 0) {
       Terminal.error(
-          "no pair was taken out, and the cluster still has %s of these digests in another encoding; turn the list from Base64 into hexadecimal, or the reverse, and erase that"
+          "the cluster still has %s of these digests in another encoding; turn the list from Base64 into hexadecimal, or the reverse, and erase that"
               .formatted(Words.grouped(inOtherEncoding.get())));
       return Terminal.FAILED;
     }
-    if (erasedBefore.get() > 0 && !hasForeignForm(client)) {
+    if (found.get() > 0 || allowUnknown || (erasedBefore.get() > 0 && !hasForeignForm(client))) {
       return 0;
     }
     Terminal.error(

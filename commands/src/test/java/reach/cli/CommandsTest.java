@@ -479,6 +479,15 @@ class CommandsTest {
   }
 
   @Test
+  void soDoesOneThatFindsSomebodyOrAllowsUnknownHouseholds() throws IOException {
+    String answer = "{\"erasure\":\"e\",\"snapshot\":9,\"found\":1,\"in_other_encoding\":1}";
+    String list =
+        Files.writeString(folder.resolve("a.csv"), "q6urq6urq6urq6urq6urqw==\n").toString();
+    assertThat(run(new EraseCommand(), 200, answer, list).code()).isOne();
+    assertThat(run(new EraseCommand(), 200, answer, list, "--allow-unknown").code()).isOne();
+  }
+
+  @Test
   void aRowOfTotalsIsNoSegmentOfAList() throws IOException {
     String list =
         Files.writeString(folder.resolve("a.csv"), "segment,size\na/1,5\nTotal,5\n").toString();

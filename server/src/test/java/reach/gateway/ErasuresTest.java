@@ -113,9 +113,6 @@ class ErasuresTest extends WithGateway {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the other encoding is tried only if nobody is found",
-      withExceptions = AssertionError.class)
   void soDoesAnErasureThatFindsSomebody() {
     FormatLevel.learn(FormatLevel.SECOND);
     server.knownAt = _ -> Set.of(Household.of("h-1"), Household.of("ab".repeat(16)));
