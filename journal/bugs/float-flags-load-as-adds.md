@@ -8,6 +8,4 @@
 
 **Fix.** A flag or sign loses a fraction of zeros before it is judged, and `NaN` is a gap. Parquet's floats are read under those names.
 
-**Limit.** A flag with one value in every row, such as a `consent` that is all false, still loads.
-
 **Tests.** `DamagedFilesTest.aFlagThatIsWrittenAsAFloatIsRefusedAndAScoreIsNot` and `parquetWithRowsThatAreNoAddsIsRefused`.

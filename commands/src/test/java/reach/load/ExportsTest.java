@@ -145,12 +145,31 @@ class ExportsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a flag is noticed only if it has both values",
-      withExceptions = AssertionError.class)
   void rowsThatAllLackConsentAreNoAdds() {
     assertThat(Loaded.text("segment,household,consent\na,h1,false\na,h2,false\n").pairs())
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"has_consent,N,Y", "opt_in,0.0,1.0", "is_excluded,1,0", "cancelled,true,false"})
+  void aFlagWithOneValueIsRefusedOnlyWhereItEndsRowsThatWouldBeAdded(
+      String name, String ends, String keeps) {
+    String text = "segment,household," + name + "\na,h1,#\na,h2,#\n";
+    String ended = text.replace("#", ends);
+    assertThat(Loaded.text(ended).refusal()).contains("--ignore-column \"" + name);
+    assertThat(Loaded.text(ended, "--ignore-column", name).saved()).hasSize(2);
+    assertThat(Loaded.text(text.replace("#", keeps)).saved()).hasSize(2);
+    assertThat(Loaded.text(ended, "--remove").report().errors()).isEmpty();
+    String removal = "segment,household,op,%s\na,h1,remove,%s\n".formatted(name, ends);
+    assertThat(Loaded.text(removal, "--op-column", "op").report().errors()).isEmpty();
+    assertThat(erase("household,%s\nh1,%s\n".formatted(name, ends)).errors()).isEmpty();
+  }
+
+  @Test
+  void aPartitionWithoutConsentIsRefused() throws IOException {
+    write("consent=true/part-0.csv", "segment,household\na,h1\n");
+    write("consent=false/part-0.csv", "segment,household\na,h2\n");
+    assertThat(Loaded.files(folder).refusal()).contains("--ignore-column \"consent");
   }
 
   @Test

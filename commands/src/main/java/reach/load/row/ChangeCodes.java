@@ -10,12 +10,11 @@ import reach.load.input.BadInput;
 
 /// Finds a column of one input that holds nothing but the letters with which a log of changes marks
 /// its rows, such as `I`, `U` and `D`. Grades and parties have a `D` too, but beside other letters.
-/// It also finds a [flag][OtherColumns#isFlag] that says yes for some rows and no for the others.
+/// It also finds a [Flag] that ends some rows, or all.
 final class ChangeCodes {
   /// Each set in the order of its characters.
   private static final Pattern OF_CHANGES = Pattern.compile("DIU?|DU|AC?DM?U?|CDR?U?|AR|\\+-");
 
-  private static final Pattern OF_FLAG = Pattern.compile("01|NY|FT");
   private static final Pattern YES_OR_NO = Pattern.compile("(?i)yes|no|true|false");
   private static final Pattern OF_A_FLOAT = Pattern.compile("(?<=\\d)[.,]0+$|^(?i:nan)$");
 
@@ -31,25 +30,26 @@ final class ChangeCodes {
   static final class Column {
     private final Function<String, BadInput> refusal;
     private final SortedSet<String> codes = new TreeSet<>();
-    private final boolean isFlag;
+    private final Flag flag;
     private boolean hasOtherValues;
     private boolean isUnsorted;
     private String last = "";
     private long values;
 
-    private Column(boolean isFlag, Function<String, BadInput> refusal) {
-      this.isFlag = isFlag;
+    private Column(Flag flag, Function<String, BadInput> refusal) {
+      this.flag = flag;
       this.refusal = refusal;
     }
 
     void note(String written) {
+      boolean isFlag = flag != Flag.NONE;
       String value = isFlag && !hasOtherValues ? whole(written) : written;
       hasOtherValues |= value.length() > 1 && !(isFlag && YES_OR_NO.matcher(value).matches());
       if (!hasOtherValues && !value.isEmpty()) {
         String code = String.valueOf(Character.toUpperCase(value.charAt(0)));
         isUnsorted |= !codes.add(code) && !code.equals(last);
         last = code;
-        if (++values % ENOUGH_VALUES == 0 && isUnsorted) {
+        if (++values % ENOUGH_VALUES == 0 && (isUnsorted || flag.endsSomeRow(code))) {
           judge();
         }
       }
@@ -58,10 +58,10 @@ final class ChangeCodes {
     private void judge() {
       String all = String.join("", codes);
       if (!hasOtherValues
-          && (OF_CHANGES.matcher(all).matches() || (isFlag && OF_FLAG.matcher(all).matches()))) {
+          && (OF_CHANGES.matcher(all).matches() || flag.endsSomeRow(all))) {
         throw refusal.apply(
-            "has only %s, which may mark rows as added and deleted"
-                .formatted(String.join(", ", codes)));
+            "has only %s, which may mark rows as %s"
+                .formatted(String.join(", ", codes), codes.size() == 1 ? "deleted" : "added and deleted"));
       }
     }
   }
@@ -72,8 +72,8 @@ final class ChangeCodes {
   }
 
   /// @param refusal is given what was found
-  Column of(String name, boolean isFlag, Function<String, BadInput> refusal) {
-    Column column = columns.getOrDefault(name, new Column(isFlag, refusal));
+  Column of(String name, Flag flag, Function<String, BadInput> refusal) {
+    Column column = columns.getOrDefault(name, new Column(flag, refusal));
     if (columns.size() < MOST_COLUMNS) {
       columns.put(name, column);
     }

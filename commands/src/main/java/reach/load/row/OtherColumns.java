@@ -36,15 +36,6 @@ public final class OtherColumns {
               + "\\b(end(s|ed)?|exit(ed)?|left|revoked|deactivated|terminat(ed|ion))"
               + " ?(date|datetime|dt|dttm|day|time|timestamp|ts|at|on)\\b");
 
-  /// Matches the name of a yes or no that has no subject of its own, as `homeowner` has, and so may
-  /// be about the row.
-  private static final Pattern BARE_FLAG =
-      Pattern.compile(
-          "(is|has|row|record)?(flag|flg|ind|indicator|status|valid|enabled|disabled|live|keep|present"
-              + "|(in|ex)cluded?|in(segment|audience|list)|membership|eligible|qualified|subscribed"
-              + "|consent(ed)?|opt(ed)?in|ended|exited|left|dropped|cancell?ed|archived|revoked|void(ed)?)"
-              + "(flag|flg|ind|yn)?");
-
   private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\h_.-]+|(?<=\\p{Ll})(?=\\p{Lu})");
 
   private static final String REMOVED =
@@ -97,7 +88,8 @@ public final class OtherColumns {
   private final Map<String, Optional<String>> checkedFields = new HashMap<>();
 
   /// @param used the columns that are not among these
-  OtherColumns(List<String> names, List<Integer> used, ReadOptions options, ChangeCodes ofInput) {
+  /// @param onlyAdds whether every row is taken for an add
+  OtherColumns(List<String> names, List<Integer> used, boolean onlyAdds, ReadOptions options, ChangeCodes ofInput) {
     this.names = names;
     erasing = options.erasing;
     watched = new boolean[names.size()];
@@ -111,7 +103,9 @@ public final class OtherColumns {
         throw refusal(name, MAY_CHANGE);
       }
       if (watched[column]) {
-        codes.put(name, ofInput.of(name, isFlag(name), finding -> refusal(name, finding)));
+        // A list of those to take out may well say that none of them consents.
+        Flag flag = onlyAdds || !isFlag(name) ? Flag.named(name) : Flag.EITHER;
+        codes.put(name, ofInput.of(name, flag, finding -> refusal(name, finding)));
       }
     }
   }
@@ -174,7 +168,7 @@ public final class OtherColumns {
 
   /// Whether a column of this name may end some rows with a yes or a no.
   public static boolean isFlag(String name) {
-    return BARE_FLAG.matcher(Schema.plain(name)).matches();
+    return Flag.named(name) != Flag.NONE;
   }
 
   /// Flink and Paimon write `-D` and `-U`.

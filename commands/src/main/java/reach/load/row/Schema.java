@@ -98,7 +98,8 @@ public final class Schema {
     if (op == segment || op == household) {
       throw new BadInput("one column cannot hold both an ID and the op");
     }
-    var others = new OtherColumns(all, List.of(segment, household, op), options, changeCodes);
+    boolean onlyAdds = op < 0 && !options.remove && !options.erasing;
+    var others = new OtherColumns(all, List.of(segment, household, op), onlyAdds, options, changeCodes);
     for (int constant = 0; constant < values.size(); constant++) {
       others.check(names.size() + constant, values.get(constant));
     }

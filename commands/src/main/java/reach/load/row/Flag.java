@@ -1,0 +1,41 @@
+package reach.load.row;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// What a yes in a column may say about its row, going by the column's name.
+enum Flag {
+  /// Nothing, as the name has a subject of its own, such as `homeowner`.
+  NONE("(?!)"),
+  KEEPS("01|NY|FT|[0FN]+"),
+  ENDS("01|NY|FT|[1TY]+"),
+  /// The name does not tell which, so only a yes beside a no shows that some row has ended.
+  EITHER("01|NY|FT");
+
+  private static final Pattern NAME =
+      Pattern.compile(
+          "(is|has|row|record)?(flag|flg|ind|indicator|status"
+              + "|(?<keeps>valid|enabled|live|keep|present|included?|in(segment|audience|list)|membership"
+              + "|eligible|qualified|subscribed|consent(ed|given|status)?|opt(ed)?in)"
+              + "|(?<ends>disabled|excluded?|ended|exited|left|dropped|cancell?ed|archived|revoked|void(ed)?))"
+              + "(flag|flg|ind|yn)?");
+
+  private final Pattern ending;
+
+  Flag(String ending) {
+    this.ending = Pattern.compile(ending);
+  }
+
+  static Flag named(String column) {
+    Matcher name = NAME.matcher(Schema.plain(column));
+    if (!name.matches()) {
+      return NONE;
+    }
+    return name.group("keeps") != null ? KEEPS : name.group("ends") != null ? ENDS : EITHER;
+  }
+
+  /// @param codes the distinct first characters of the column's values, in upper case and in order
+  boolean endsSomeRow(String codes) {
+    return ending.matcher(codes).matches();
+  }
+}

@@ -1,0 +1,13 @@
+# Rows that all lacked consent loaded as adds
+
+**Found by** an independent test of the fixes to loads.
+
+**How it showed.** A file whose `consent` was false in every row was loaded. So was the partition `consent=false`.
+
+**Cause.** A flag was noticed only if one file had both of its values.
+
+**Fix.** Most such names tell which value ends a row: no for `consent`, and yes for `excluded`. That value alone is now refused. Removals and erasures are exempt, since their lists rightly look like that. `flag` and `status` tell nothing, so they still need both values.
+
+**Cost.** A count named `dropped` that is always 1 needs `--ignore-column`.
+
+**Tests.** `ExportsTest.rowsThatAllLackConsentAreNoAdds` and the two after it.
