@@ -14,10 +14,10 @@ The second try took an erased ID for a stored one, which only shards of level 8 
 
 The third read the settings every 30 s, and missed for that long. Each batch of hashes now reads them. Having the catalog refuse a batch with old settings would cost less, but would fail every load that is open as the first Base64 arrives.
 
-The refusal also told a team whether another had a hashed address, as an independent test showed. A token with prefixes now asks the shards nothing. Asking about only its own segments needs a new question, with those segments in every request, and was not built.
+The refusal also told a team whether another had a hashed address, as an independent test showed. For a while a token with prefixes asked the shards nothing, and so its own digests counted twice. It now asks `Question.Held`, which carries the team's segments. The shards read the row of each twin that any team has, so only the time taken depends on the others.
 
 **Cost.** In a cluster with both kinds of feed, their batches wait for the shards, until `reach digests --length 44 --case lower`. After 3 s they pass, so that a group that is down stops no feed: with all three shard nodes killed, batches of each form got 200 after 3.1 s. Until that setting, every batch of hashes also reads the catalog. On a busy machine, three medians for ten rows were 76, 43 and 46 ms, against 36, 36 and 27 ms for other IDs.
 
-**Tests.** `DigestCaseTest.digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed`, its reverse, `feedsInTheTwoFormsNeedNoSettingUntilTheyShareAHousehold`, `aGatewayKnowsAtOnceWhatAnotherHasDoneAboutBase64` and `aTeamDoesNotLearnWhichDigestsTheClusterHas`.
+**Tests.** `DigestCaseTest.digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed`, its reverse, `feedsInTheTwoFormsNeedNoSettingUntilTheyShareAHousehold`, `aGatewayKnowsAtOnceWhatAnotherHasDoneAboutBase64`, `aTeamsOwnDigestInASecondFormIsRefused` and `aTeamDoesNotLearnWhichDigestsTheClusterHas`.
 
-**What is left.** A team's digests still count twice if separate batches have the two forms. Base64 with no padding looks like any random ID. The very first batches of each form can pass together, as can those of one open load.
+**What is left.** Two teams that each keep to another form count a household twice. No refusal can prevent that without telling one about the other. Base64 with no padding looks like any random ID. The very first batches of each form can pass together, as can those of one open load.

@@ -26,6 +26,7 @@ import reach.api.AllowedSegment;
 import reach.api.BatchOption;
 import reach.api.DigestSettings;
 import reach.api.Headers;
+import reach.api.Selection;
 import reach.base.Deadline;
 import reach.base.IdRules;
 import reach.base.Reason;
@@ -288,9 +289,8 @@ final class Ingest {
       if (!manySegments) {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
-      // A refusal would tell a team that another has the household.
       DigestUse use =
-          digests.finish(asked -> scope.isAll() ? knownIfAnswered(asked, deadline) : Set.of());
+          digests.finish(asked -> knownIfAnswered(asked, scope, deadline));
       followErasures(digests.spellings(), use, exchange);
       PairBatch pairs = batch.finish(deadline);
       Sliced sliced =
@@ -306,8 +306,8 @@ final class Ingest {
   }
 
   /// Batches are taken while a group has no replica, so a guard against a mistake must not stop
-  /// them. Every later batch of that feed is looked at too.
-  private Set<Household> knownIfAnswered(List<Household> households, Deadline deadline) {
+  /// them. Every later batch of that feed is looked at too. A team's batch is compared with its own segments alone, or a refusal would tell it that another has the household.
+  private Set<Household> knownIfAnswered(List<Household> households, Scope scope, Deadline deadline) {
     // The shards of 0.7.0 cannot tell the erased from those with pairs.
     if (FormatLevel.current() < FormatLevel.SECOND) {
       return Set.of();
@@ -315,7 +315,11 @@ final class Ingest {
     Deadline soon = deadline.atMost(LOOKING_TIME);
     try {
       long snapshot = backend.manifest().head(soon).snapshot();
-      return backend.queries().withPairs(households, snapshot, soon);
+      if (scope.isAll()) {
+        return backend.queries().withPairs(households, snapshot, soon);
+      }
+      var own = ChosenSegments.find(new Selection(scope.prefixes(), List.of()), backend, soon);
+      return backend.queries().held(households, own.numbers(), snapshot, soon);
     } catch (Refusal _) {
       return Set.of();
     }

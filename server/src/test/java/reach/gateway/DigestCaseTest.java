@@ -158,12 +158,20 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
-  @ExpectedToFail("The shards do not say whose segments have a household")
   void aTeamsOwnDigestInASecondFormIsRefused() {
     FormatLevel.learn(FormatLevel.SECOND);
     json(addAsTeam(DIGEST), 200);
     server.knownAt = _ -> Set.of(Household.of(DIGEST));
     problem(addAsTeam(BASE64), 400);
+  }
+
+  @Test
+  @ExpectedToFail("A refusal would tell one team of another's household, and Base64 is not decoded")
+  void twoTeamsFormsOfADigestAreOneHousehold() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    json(add("", DIGEST), 200);
+    json(addAsTeam(BASE64), 200);
+    assertSaved(DIGEST, DIGEST);
   }
 
   @Test

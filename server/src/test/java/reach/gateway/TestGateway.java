@@ -371,6 +371,12 @@ final class TestGateway implements AutoCloseable, Queries {
     return erasedAt.apply(snapshot).filter(households::contains).collect(Collectors.toSet());
   }
 
+  /// The first segment holds every known household.
+  @Override
+  public Set<Household> held(List<Household> households, RoaringBitmap segments, long snapshot, Deadline deadline) {
+    return segments.contains(0) ? withPairs(households, snapshot, deadline) : Set.of();
+  }
+
   Stream<Household> erased() {
     return changes().stream()
         .flatMap(

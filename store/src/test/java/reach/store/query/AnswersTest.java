@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.question.Audience;
@@ -60,6 +61,8 @@ class AnswersTest {
       for (int snapshot = 0; snapshot <= 60; snapshot++) {
         model.check(store, snapshot, scenario.known());
         model.check(store, snapshot, new Question.Erased(scenario.known().listed()));
+        var some = new Segments.Pool(RoaringBitmap.bitmapOf(1, 3));
+        model.check(store, snapshot, new Question.Held(scenario.known().listed(), some));
       }
     }
   }
