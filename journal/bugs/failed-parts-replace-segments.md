@@ -17,6 +17,8 @@
 | No last part, but its `.crc` | It is refused. |
 | An old `_SUCCESS`, in a copy that has lost its times | A finished job's spare tasks leave only second copies. So a staged part that the export lacks is refused, whatever its time. |
 
+**Failed try.** That also refused a whole export of Spark's that had an empty part and shrank. A `.crc` of eight bytes now shows that the part was written empty (`ReplacerTest.aPartThatItsChecksumShowsToHaveBeenWrittenEmptyIsNoGap`). Without one, a failed copy leaves the same files, so the refusal stays, and `aWholeExportWithAnEmptyPartAndNoChecksumsMayShrink` is expected to fail.
+
 **No fix is possible** for a last part that leaves no trace. Parts 0 to 2 of four are byte for byte a whole export of three, whose segments shrank by a quarter, and the manual promises to take that. The same holds for `part-1` without `part-0`, since some writers count from 1. `ReplacerTest.anExportThatLacksOnlyItsLastPartIsRefused` is expected to fail.
 
 **Tests.** `FailedExportTest`, `DamagedFilesTest.aPartOfNoBytesOrWithOnlyItsChecksumLeftReplacesNothing`, `ReplacerTest.aFirstPartThatIsMissingOrALastOneOfNoBytesIsAGap` and `FolderTest.aCopyThatHasLostItsTimesIsStillRefusedAsUnfinished`.

@@ -8,7 +8,7 @@
 
 **Fix.** It has `load`'s test of quotes, and refuses another header and cents. Signs and codes must be of one currency, the header's included. Two unlike lines in a row are no header, and a skipped line is also looked up without its padding.
 
-**Failed try.** That test of quotes refused a note of two lines with commas in the second. A line now counts as a row only if it has something like the sheet's IDs in their column. Where the IDs are words too, it has two readings and is still refused.
+**Failed try.** That test of quotes refused a note of two lines with commas in the second. A line now counts as a row only if it has something like the sheet's IDs in their column. That still refused `Ohio, Texas` among IDs that are words, so a cell now passes if a space follows each of its commas and none of the sheet's. A line such as `web,app` has two readings and stays refused: `SegmentFileTest.aQuotedCellMayGoOnInALineThatIsJustLikeARow` is expected to fail.
 
 **Totals.** A row `Total` was passed on as a segment. Plans and counts now skip it unless there is such a segment, and deletions and reverts refuse it. `CommandsTest.aRowOfTotalsIsNoSegmentOfAList` shows it.
 

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 ///   means that the list is probably not in the cluster's form of ID.
 /// @param erasedBefore how many were erased already, which says nothing of their form. Until a
 ///   cluster is upgraded from 0.7.0, it is null and `found` counts them.
-/// @param inOtherEncoding how many are digests that still have pairs in Base64
-///   and were given in hexadecimal, or the reverse. It is null in place of 0.
+/// @param inOtherEncoding how many are digests that still have pairs in Base64 and were given in
+///   hexadecimal, or the reverse. It is null in place of 0.
 public record Erasure(
     String erasure,
     long snapshot,

@@ -1,5 +1,7 @@
 package reach.load;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +22,8 @@ import reach.load.input.Input;
 
 /// Refuses a replacement whose parts' numbers have a gap, if it also lacks about as many pairs as
 /// those parts would hold. A gap alone proves nothing, since some writers skip empty parts. Others
-/// write them with no bytes, as a failed copy does, so such a part counts as a gap.
+/// write them with no bytes, as a failed copy does, so such a part counts as a gap, unless its
+/// checksum file shows that it was written so.
 final class MissingParts {
   /// As Spark, Hive, Redshift, BigQuery and DuckDB number their parts.
   private static final Pattern PART =
@@ -33,6 +36,9 @@ final class MissingParts {
 
   /// A smaller loss is a day's ordinary change, whatever the names are.
   private static final double LEAST_SHARE = 0.05;
+
+  /// Hadoop's `.crc` file has a header of this size, and then four bytes for each chunk of data.
+  private static final int CHECKSUM_HEADER_BYTES = 8;
 
   private MissingParts() {}
 
@@ -58,7 +64,7 @@ final class MissingParts {
         byFolder
             .computeIfAbsent(folderOf.apply(file.path()), _ -> new TreeSet<>())
             .add(Integer.valueOf(name.group(1)));
-        if (file.size() == 0) {
+        if (file.size() == 0 && !wasWrittenEmpty(file.path())) {
           missing.add("byte in " + file.name());
         }
       }
@@ -77,6 +83,15 @@ final class MissingParts {
           "%s distinct rows would replace %s pairs, and there is no %s, so a part may be missing; if the export is whole, pass --allow-shrink"
               .formatted(
                   Words.grouped(distinctPairs), Words.grouped(pairsBefore), missing.getFirst()));
+    }
+  }
+
+  private static boolean wasWrittenEmpty(Path part) {
+    try {
+      return Files.size(part.resolveSibling("." + FileNames.name(part) + ".crc"))
+          == CHECKSUM_HEADER_BYTES;
+    } catch (IOException _) {
+      return false;
     }
   }
 

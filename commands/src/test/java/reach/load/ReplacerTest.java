@@ -264,6 +264,34 @@ class ReplacerTest implements Replacer.Cluster {
         .hasMessageContainingAll(last ? "no byte in" : "no part 0", "Nothing was changed");
   }
 
+  @Test
+  void aPartThatItsChecksumShowsToHaveBeenWrittenEmptyIsNoGap(@TempDir Path folder)
+      throws IOException {
+    Path checksum = Files.writeString(folder.resolve(".part-00000.csv.crc"), "crc\0\0\0\2\0sum1");
+    assertThatThrownBy(() -> shrinkByAQuarterWithAnEmptyPart(folder))
+        .hasMessageContaining("no byte in");
+    Files.writeString(checksum, "crc\0\0\0\2\0");
+    shrinkByAQuarterWithAnEmptyPart(folder);
+  }
+
+  @Test
+  @ExpectedToFail("a copy that failed leaves the same files")
+  void aWholeExportWithAnEmptyPartAndNoChecksumsMayShrink(@TempDir Path folder) throws IOException {
+    shrinkByAQuarterWithAnEmptyPart(folder);
+  }
+
+  private void shrinkByAQuarterWithAnEmptyPart(Path folder) throws IOException {
+    live.putAll(bySegment(pairs(1, 4)));
+    for (int part = 0; part < 4; part++) {
+      String text = part == 0 ? "" : "segment,household\ns0,h%d\n".formatted(part);
+      Files.writeString(folder.resolve("part-0000%d.csv".formatted(part)), text);
+    }
+    var options = Loaded.options();
+    options.setReplacing(true);
+    var loader = new Loader(List.of(folder), InputStream.nullInputStream(), options);
+    assertThat(new Replacer(loader, this, 3, Progress.NONE).run(false).commits()).isOne();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"part-000%d.csv", "000%d.csv"})
   void partsOfFourDigitsMayCountFromOne(String name, @TempDir Path folder) throws IOException {

@@ -289,8 +289,7 @@ final class Ingest {
       if (!manySegments) {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
-      DigestUse use =
-          digests.finish(asked -> knownIfAnswered(asked, scope, deadline));
+      DigestUse use = digests.finish(asked -> knownIfAnswered(asked, scope, deadline));
       followErasures(digests.spellings(), use, exchange);
       PairBatch pairs = batch.finish(deadline);
       Sliced sliced =
@@ -306,8 +305,10 @@ final class Ingest {
   }
 
   /// Batches are taken while a group has no replica, so a guard against a mistake must not stop
-  /// them. Every later batch of that feed is looked at too. A team's batch is compared with its own segments alone, or a refusal would tell it that another has the household.
-  private Set<Household> knownIfAnswered(List<Household> households, Scope scope, Deadline deadline) {
+  /// them. Every later batch of that feed is looked at too. A team's batch is compared with its own
+  /// segments alone, or a refusal would tell it that another has the household.
+  private Set<Household> knownIfAnswered(
+      List<Household> households, Scope scope, Deadline deadline) {
     // The shards of 0.7.0 cannot tell the erased from those with pairs.
     if (FormatLevel.current() < FormatLevel.SECOND) {
       return Set.of();

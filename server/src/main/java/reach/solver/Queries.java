@@ -46,7 +46,8 @@ public interface Queries {
 
   /// Those of some distinct households that any of some segments held at a committed snapshot.
   /// Shards can tell only from format level 8 on.
-  Set<Household> held(List<Household> households, RoaringBitmap segments, long snapshot, Deadline deadline);
+  Set<Household> held(
+      List<Household> households, RoaringBitmap segments, long snapshot, Deadline deadline);
 
   /// Those that are known and not erased. Shards can tell only from format level 8 on.
   default Set<Household> withPairs(List<Household> households, long snapshot, Deadline deadline) {

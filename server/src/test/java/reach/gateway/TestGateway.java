@@ -373,7 +373,8 @@ final class TestGateway implements AutoCloseable, Queries {
 
   /// The first segment holds every known household.
   @Override
-  public Set<Household> held(List<Household> households, RoaringBitmap segments, long snapshot, Deadline deadline) {
+  public Set<Household> held(
+      List<Household> households, RoaringBitmap segments, long snapshot, Deadline deadline) {
     return segments.contains(0) ? withPairs(households, snapshot, deadline) : Set.of();
   }
 

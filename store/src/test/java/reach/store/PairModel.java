@@ -100,7 +100,12 @@ public final class PairModel {
     } else if (question instanceof Question.Held(Households listed, Segments segments)) {
       Map<Household, Set<Integer>> rows = rowsAt(snapshot);
       assertThat(((Sketch.Listed) reply.sketches().removeFirst()).households().stream())
-          .containsExactlyInAnyOrderElementsOf(listed.stream().filter(each -> labels(rows.getOrDefault(each, Set.of()), labelling(segments)).length > 0).toList());
+          .containsExactlyInAnyOrderElementsOf(
+              listed.stream()
+                  .filter(
+                      each ->
+                          labels(rows.getOrDefault(each, Set.of()), labelling(segments)).length > 0)
+                  .toList());
     } else {
       Map<Integer, Integer> tally = new TreeMap<>();
       var answer = reply.tallies().removeFirst();

@@ -57,11 +57,11 @@ final class ChangeCodes {
 
     private void judge() {
       String all = String.join("", codes);
-      if (!hasOtherValues
-          && (OF_CHANGES.matcher(all).matches() || flag.endsSomeRow(all))) {
+      if (!hasOtherValues && (OF_CHANGES.matcher(all).matches() || flag.endsSomeRow(all))) {
         throw refusal.apply(
             "has only %s, which may mark rows as %s"
-                .formatted(String.join(", ", codes), codes.size() == 1 ? "deleted" : "added and deleted"));
+                .formatted(
+                    String.join(", ", codes), codes.size() == 1 ? "deleted" : "added and deleted"));
       }
     }
   }

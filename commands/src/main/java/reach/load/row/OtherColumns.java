@@ -89,7 +89,12 @@ public final class OtherColumns {
 
   /// @param used the columns that are not among these
   /// @param onlyAdds whether every row is taken for an add
-  OtherColumns(List<String> names, List<Integer> used, boolean onlyAdds, ReadOptions options, ChangeCodes ofInput) {
+  OtherColumns(
+      List<String> names,
+      List<Integer> used,
+      boolean onlyAdds,
+      ReadOptions options,
+      ChangeCodes ofInput) {
     this.names = names;
     erasing = options.erasing;
     watched = new boolean[names.size()];

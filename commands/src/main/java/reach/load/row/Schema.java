@@ -99,7 +99,8 @@ public final class Schema {
       throw new BadInput("one column cannot hold both an ID and the op");
     }
     boolean onlyAdds = op < 0 && !options.remove && !options.erasing;
-    var others = new OtherColumns(all, List.of(segment, household, op), onlyAdds, options, changeCodes);
+    var others =
+        new OtherColumns(all, List.of(segment, household, op), onlyAdds, options, changeCodes);
     for (int constant = 0; constant < values.size(); constant++) {
       others.check(names.size() + constant, values.get(constant));
     }

@@ -81,7 +81,8 @@ final class SegmentSheet {
     /// Refuses what has a row's width, and yet is several rows or another header.
     ///
     /// @param loosest the look of the sheet's IDs that is nearest to prose
-    private void checkIsOneRow(List<String> cells, Look loosest) {
+    /// @param isTight whether no cell of the sheet starts with a space
+    private void checkIsOneRow(List<String> cells, Look loosest, boolean isTight) {
       String id = cells.get(Math.min(segment(), cells.size() - 1));
       Predicate<Look> mayBeId =
           look -> look.compareTo(loosest) <= 0 || look.compareTo(Look.of(id)) <= 0;
@@ -89,7 +90,8 @@ final class SegmentSheet {
         String cell = cells.get(column);
         if (RowShape.swallowsRows(cell, column, RowShape.filled(names), delimiter)
             && (column == segment()
-                || idsIfUnquoted(cells, column).map(Look::of).filter(mayBeId).count() > 1)) {
+                || (!(isTight && isProse(cell))
+                    && idsIfUnquoted(cells, column).map(Look::of).filter(mayBeId).count() > 1))) {
           throw new BadInput(
               "a quote opens %s, which seems to swallow the rows below it; put that cell in quotes, and double those inside it, or if it does span lines, join them"
                   .formatted(BadInput.quote(cell)));
@@ -102,6 +104,11 @@ final class SegmentSheet {
             BadInput.quote(cells)
                 + " is a second header with other columns; give each file by itself");
       }
+    }
+
+    /// Whether a space follows each delimiter in a cell, as it does a comma in a sentence.
+    private boolean isProse(String cell) {
+      return cell.replace(delimiter + " ", "").indexOf(delimiter) < 0;
     }
 
     /// The segments of the rows that there would be if one cell's quotes were ordinary text.
@@ -212,9 +219,17 @@ final class SegmentSheet {
   /// Gives the cells of each row below the header, but for empty rows and repeats of the header.
   void readRows(Header header, Consumer<List<String>> sink) throws IOException {
     boolean padded = header.isPadded();
-    Look loosest =
+    List<CsvRecord> sample =
         TextHeader.rows(start, header.delimiter, new ReadOptions()).stream()
             .filter(row -> row.getStartingLineNumber() > header.line)
+            .toList();
+    boolean isTight =
+        !padded
+            && sample.stream()
+                .flatMap(row -> row.getFields().stream())
+                .noneMatch(cell -> cell.startsWith(" "));
+    Look loosest =
+        sample.stream()
             .flatMap(row -> row.getFields().stream().skip(header.segment()).limit(1))
             .map(Look::of)
             .max(Comparator.naturalOrder())
@@ -225,7 +240,7 @@ final class SegmentSheet {
         written -> {
           List<String> cells = padded ? written.stream().map(Ids::unpadded).toList() : written;
           if (!header.isRepeatedBy(cells)) {
-            header.checkIsOneRow(cells, loosest);
+            header.checkIsOneRow(cells, loosest, isTight);
             sink.accept(cells);
           }
         });

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SegmentFileTest {
   @TempDir Path folder;
@@ -35,6 +36,23 @@ class SegmentFileTest {
             "note,segment\n\"Game,a/1\nTV 55\",a/2\n")) {
       assertThatThrownBy(() -> read(stray)).hasMessageContaining("swallow the rows");
     }
+  }
+
+  @Test
+  void aSpaceAfterEachCommaTellsANoteFromRowsThatHaveNone() throws IOException {
+    assertThat(read("segment,note\ncars,\"Sold in\nOhio, Texas\"\npets,x\n"))
+        .containsExactly("cars", "pets");
+    assertThat(read("segment,note\na/1,\"Ages\n18-24, 25-34\"\na/2,x\n"))
+        .containsExactly("a/1", "a/2");
+    assertThatThrownBy(() -> read("segment,note\ncars,\"Game\ntvs, 55\"\npets, x\n"))
+        .hasMessageContaining("swallow the rows");
+  }
+
+  @Test
+  @ExpectedToFail("two stray quotes give the same bytes")
+  void aQuotedCellMayGoOnInALineThatIsJustLikeARow() throws IOException {
+    assertThat(read("segment,note\ncars,\"Sources\nweb,app\"\npets,x\n"))
+        .containsExactly("cars", "pets");
   }
 
   @Test

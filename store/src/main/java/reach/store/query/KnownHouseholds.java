@@ -35,7 +35,8 @@ final class KnownHouseholds {
   static Sketch heldAmong(Question.Held question, Scanner scanner) {
     Map<Integer, Household> byNumber = new TreeMap<>();
     question.listed().stream()
-        .forEach(each -> byNumber.put(scanner.reader.find(each.position(), each.placement()), each));
+        .forEach(
+            each -> byNumber.put(scanner.reader.find(each.position(), each.placement()), each));
     byNumber.remove(SnapshotReader.ABSENT);
     int[] numbers = byNumber.keySet().stream().mapToInt(Integer::intValue).toArray();
     RowFilter filter = RowFilter.of(question.segments());
