@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import reach.api.ReachRequest;
 import reach.api.Target;
 import reach.api.When;
@@ -25,9 +24,8 @@ import reach.runtime.Versioned;
 import reach.sketch.SketchSpec;
 import reach.wire.FormatLevel;
 
-/// Has another gateway answer one kind of query: while this one is starting or has a long queue,
-/// and when the snapshot needs a solver that this build lacks, which happens only while the
-/// gateways run two releases.
+/// Has another gateway answer one kind of query: while this one is starting, and when the snapshot
+/// needs a solver that this build lacks, which happens only while the gateways run two releases.
 final class Forwarder<Q, A> {
   /// Ends a query whose snapshot needs another build's solver.
   static final class OtherSolver extends RuntimeException {
@@ -125,34 +123,22 @@ final class Forwarder<Q, A> {
 
   /// For a gateway that could answer too, but only after seconds. It is empty if no other is ready,
   /// or one refuses, since this gateway may yet have room for the query.
-  private Optional<A> answerSooner(
-      List<Member> gateways, Q request, String token, Deadline deadline) {
-    if (gateways.isEmpty()) {
-      return Optional.empty();
-    }
+  private Optional<A> answerElsewhere(Q request, String token, Deadline deadline) {
     // The answer will carry the cluster's name, which must be as current as for a local one.
     routes.manifest.head(deadline);
     try {
-      return askEach(gateways, request, token, deadline, _ -> {});
+      return askOthers(ASKED_WHILE_STARTING, request, token, deadline, _ -> {});
     } catch (Refusal _) {
       return Optional.empty();
     }
   }
 
-  A answer(Q request, When when, String token, Deadline deadline) {
-    return answer(request, when, token, deadline, Optional::empty);
-  }
-
   /// If no gateway has the solver, a pinned query is refused. Any other waits, since the leader
   /// soon gives new snapshots a solver that runs.
-  ///
-  /// @param lessBusy finds a gateway to ask first. If that fails, the query has kept its turn here.
-  A answer(
-      Q request, When when, String token, Deadline deadline, Supplier<Optional<Member>> lessBusy) {
+  A answer(Q request, When when, String token, Deadline deadline) {
     Arrival arrival = Arrival.now(token);
-    List<Member> first =
-        warm.getAsBoolean() ? lessBusy.get().stream().toList() : others(ASKED_WHILE_STARTING);
-    Optional<A> sooner = answerSooner(first, request, token, deadline);
+    Optional<A> sooner =
+        warm.getAsBoolean() ? Optional.empty() : answerElsewhere(request, token, deadline);
     if (sooner.isPresent()) {
       return sooner.get();
     }
@@ -161,8 +147,7 @@ final class Forwarder<Q, A> {
         return local.answer(request, arrival, deadline);
       } catch (OtherSolver lacking) {
         List<Member> silent = new ArrayList<>();
-        Optional<A> answer =
-            askEach(others(Integer.MAX_VALUE), request, token, deadline, silent::add);
+        Optional<A> answer = askOthers(Integer.MAX_VALUE, request, token, deadline, silent::add);
         if (answer.isPresent()) {
           return answer.get();
         }
@@ -203,25 +188,22 @@ final class Forwarder<Q, A> {
   private boolean isReady(Member gateway, String token, Deadline deadline) {
     var call = routes.transport.call(gateway.rpc(), COUNT, messageOf(PROBE, token), deadline);
     try {
-      return endsWhileAlive(call, gateway, deadline) && Refusals.await(call).length > 0;
+      return endsWhileAlive(call, gateway) && Refusals.await(call).length > 0;
     } finally {
       call.cancel(false);
     }
   }
 
-  /// In a random order, which spreads the work.
-  private List<Member> others(int most) {
+  /// Asks them in a random order, which spreads the work.
+  ///
+  /// @param silent is told of each that does not answer
+  private Optional<A> askOthers(
+      int most, Q request, String token, Deadline deadline, Consumer<Member> silent) {
+    byte[] message = messageOf(request, token);
     var others = new ArrayList<>(routes.manifest.allGateways());
     others.removeIf(gateway -> gateway.name().equals(routes.self));
     Collections.shuffle(others);
-    return others.subList(0, Math.min(most, others.size()));
-  }
-
-  /// @param silent is told of each that does not answer
-  private Optional<A> askEach(
-      List<Member> gateways, Q request, String token, Deadline deadline, Consumer<Member> silent) {
-    byte[] message = messageOf(request, token);
-    for (Member gateway : gateways) {
+    for (Member gateway : others.subList(0, Math.min(most, others.size()))) {
       if (deadline.passed()) {
         break;
       }
@@ -241,7 +223,7 @@ final class Forwarder<Q, A> {
       Member gateway, byte[] message, Deadline deadline, Consumer<Member> silent) {
     var call = routes.transport.call(gateway.rpc(), method, message, deadline);
     try {
-      if (!endsWhileAlive(call, gateway, deadline)) {
+      if (!endsWhileAlive(call, gateway)) {
         silent.accept(gateway);
         return Optional.empty();
       }
@@ -260,11 +242,10 @@ final class Forwarder<Q, A> {
   }
 
   /// A query may rightly take long, so only a ping tells that its gateway has stopped. A node that
-  /// does not serve yet counts as stopped. The deadline passes early if the client hangs up.
-  private boolean endsWhileAlive(
-      CompletableFuture<byte[]> call, Member gateway, Deadline deadline) {
+  /// does not serve yet counts as stopped.
+  private boolean endsWhileAlive(CompletableFuture<byte[]> call, Member gateway) {
     while (!Refusals.endsWithin(call, Timing.URGENT_PERIOD)) {
-      if (deadline.passed() || !answersPing(gateway)) {
+      if (!answersPing(gateway)) {
         return false;
       }
     }
