@@ -62,10 +62,24 @@ Other tenants took about three cores from the first run, and up to two from the 
 - **Allowing twice the doubt** would end most plans after one screen, but some drafts then had only 96% of greedy's reach.
 - I expected fewer pairs to be enough. Halving them did nothing for B's median, as memory limited the plans at once.
 
+### Sharing the gateways' queues
+
+B had ended with 6, 15 and 41 waiting, so I guessed that uneven queues made the longest waits. [Comparing their lengths](../uneven-gateways.md) had failed before, so `e1d31851` compared their waits.
+A gateway that expected to keep a plan waiting for 5 s asked one other, and passed the plan on if that one's wait was shorter. These are runs of 50 s, in turn.
+
+| catalog, seed | without: refused | longest, s | with: refused | longest, s |
+|---|---|---|---|---|
+| A, 9842 | 0 of 379 | 29.9 | 8 of 344 | 30 |
+| A even, 9843 | 41 of 295 | 30 | 24 of 302 | 30 |
+| A, 9844 | 0 of 458 | 27.7 | 0 of 490 | 27.4 |
+
+Other tenants took about a core from the first two rows. The gain is within the noise, so it was taken out. Nearly all refusals were timeouts, and not those of a long queue, and the few that were looked at had 300 or 1,000 picks and a target.
+
 ## Still open
 
 A even still has refusals, as its sizes say little. On the others the margin is thin, so slower cores will miss the 30 s. A rival that leads by 5% does not show in less than about a tenth of the pairs, and with few picks in a large target it takes a third.
-Gateways do not share their queues, which would shorten the longest waits: B ended with 6, 15 and 41 waiting.
+
+In single runs of 45 s on a new seed, A had 6 refusals in 455 plans, where 0.7.0 had 102 in 238. B had none in 454 and a longest wait of 17.5 s, where 0.7.0 had 67 in 209.
 
 **Tests.** `LikeSegmentsWorkTest.plansForATargetAmongLikeSegmentsScanUnderAThirdOfTheirPairs` and `QuerySchedulerTest.eightyPlannersAtOneGatewayAreRefusedOnlyNearTheirDeadline`.
 `LikeSegmentsWorkTest.planAmongSmallLikeSegmentsScansUnderAThirdOfTheirPairs`, whose segments all have 30 households, is still expected to fail.

@@ -65,8 +65,8 @@ class RefreshIT extends WithModel {
         .isEqualTo("2\n1\n");
     assertMatchesModel();
     assertThat(run("rollout").succeeded()).containsPattern("pin_seconds +7200");
-    assertThat(run("rollout", "--pin-seconds", 60).succeeded()).containsPattern("pin_seconds +60");
     assertThat(launch("revert", "--to", 5, "acme/1").err()).contains("never had snapshot 5");
+    assertThat(run("rollout", "--pin-seconds", 60).succeeded()).containsPattern("pin_seconds +60");
   }
 
   private static long before(String summary) {
