@@ -29,6 +29,7 @@ POLL_MESSAGES = 50_000
 OLDEST_SECONDS = 366 * 86_400  # Twice the longest rule of expiry. All older messages share one day.
 SIGN_SECONDS = 600  # How often it leaves signs of its messages in the cluster.
 SIGN_RETRY_SECONDS = 30
+FROM_START = "--from-start, and then repeat any deletions and replacements that its old messages undo."
 BAD_MESSAGE = (ValueError, KeyError, TypeError, RecursionError)
 
 Change = collections.namedtuple("Change", "segment household op day")
@@ -95,6 +96,7 @@ class Group:
         self.consumer = self.connect(self.name)
         self.topic_id = None
         self.kafkas_feed, self.messages_feed = sign_of(["kafkas", self.name]), sign_of(["messages", self.name])
+        self.clusters_feed = sign_of(["clusters", options.group])  # It outlasts a change of the cluster's name.
         self.unsigned = None  # The messages to leave signs of, or None if no sign is to be left.
         self.signs_due = 0
 
@@ -123,6 +125,7 @@ class Group:
             return
         try:
             self.reach.leave_signs(self.kafkas_feed, self.signs_of_kafka())
+            self.reach.leave_signs(self.clusters_feed, [sign_of(self.cluster)])
             if self.unsigned:
                 self.reach.leave_signs(self.messages_feed, [sign_of(each.value()) for each in self.unsigned])
                 self.signs_due = time.monotonic() + SIGN_SECONDS
@@ -221,12 +224,16 @@ class Group:
         return len(lows)
 
     def begin(self, lows):
-        if set(self.reach.signs(self.kafkas_feed)).intersection(self.signs_of_kafka()):
-            if self.committed(self.name):
-                return  # Another consumer has begun meanwhile.
+        kafkas = self.reach.feed(self.kafkas_feed)
+        if self.committed(self.name):
+            return  # Another consumer has begun meanwhile.
+        if set(kafkas["signs"]).intersection(self.signs_of_kafka()):
             cause = "Kafka has dropped the group's offsets: the topic was made again, or nobody read it for a week"
             self.accept("reset", lows, cause)
-        signs = set(self.reach.signs(self.messages_feed))
+        if kafkas["withheld"] and self.cluster not in self.earlier_groups():
+            cause = f"the group {self.name} has no offsets, though it has read with a token of other prefixes"
+            self.accept("reset", lows, f"{cause}. If that was another topic, give this one a --group of its own")
+        signs = set(self.reach.feed(self.messages_feed)["signs"])
         if signs and not self.has_members(self.name) and self.has_any(signs, lows):
             cause = "this topic has messages that were read in another Kafka, as a mirror does, and no offsets for the group"
             self.accept("reset", lows, f"{cause} {self.name}. Set them, or else it must read them all again")
@@ -268,10 +275,16 @@ class Group:
                 stop(f"an earlier release has read this topic. Stop its consumers, and pass --go-on-from {self.cluster}.")
             stop(
                 f"this topic has been read for {' and '.join(groups)}, and this cluster is {self.cluster}. Pass"
-                " --from-start. Only if it has every change that another had, as after a move, pass --go-on-from"
+                f" {FROM_START} Only if it has every change that another had, as after a move, pass --go-on-from"
                 " with that name."
             )
+        if not self.options.from_start and self.may_have_read_under_another_name():
+            stop(f"this cluster was restored or has accepted a loss, so it may hold some of this topic. Pass {FROM_START}")
         return dict.fromkeys(partitions, 0)
+
+    def may_have_read_under_another_name(self):
+        names = self.reach.feed(self.clusters_feed)
+        return names["restored"] or names["withheld"] or bool(set(names["signs"]) - {sign_of(self.cluster)})
 
     def copy_offsets(self):
         groups = self.earlier_groups()

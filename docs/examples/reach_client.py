@@ -106,13 +106,14 @@ class Reach:
         """Has the cluster keep some short words for a connector, which outlast the connector's own state."""
         self.post(f"/v1/feeds/{feed}", json.dumps({"signs": list(signs)}), {})
 
-    def signs(self, feed):
+    def feed(self, feed):
+        """Its `signs`, and whether some may be missing since they are `withheld` or the cluster was `restored`."""
         try:
-            return self.call(f"/v1/feeds/{feed}", None, {})["signs"]
+            return self.call(f"/v1/feeds/{feed}", None, {})
         except Refused as refusal:
             if refusal.status != 404:
                 raise
-            return []  # A cluster keeps none while it has a gateway of 0.7.0.
+            return {"signs": [], "withheld": False, "restored": False}  # A gateway of 0.7.0 knows none.
 
     def snapshot(self):
         """The newest snapshot. Note it before a change that you may want to revert."""

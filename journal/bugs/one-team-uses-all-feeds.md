@@ -6,6 +6,6 @@
 
 **Cause.** A feed's key was one hash of its name and prefixes, so the catalog could not tell whose it was.
 
-**Fix.** The key starts with a hash of the prefixes, and each such team has at most 100. It takes ten teams to fill the cluster's 1,000, which still bound the checkpoint.
+**Fix.** A feed is kept with its prefixes, and each such team has at most 100. It takes ten teams to fill the cluster's 1,000, which still bound the checkpoint.
 
 **Test.** `TeamTokensTest.oneTeamCannotUseUpTheFeeds`.

@@ -6,14 +6,12 @@ import static reach.base.Checks.require;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.base.Scope;
-import reach.cluster.Secrets;
 import reach.gateway.JsonBody.Fields;
 import reach.manifest.Command;
+import reach.manifest.Outcome;
 import reach.wire.FormatLevel;
 
 /// Serves `/v1/feeds`, where a connector leaves signs of what it has read. They change no answer,
@@ -25,13 +23,19 @@ record FeedRoutes(Backend backend) {
 
   record Signs(List<String> signs) {}
 
+  /// @param withheld whether a token that had some of the caller's prefixes, and more, left others
+  /// @param restored whether the cluster came from a backup, which has pairs but no signs
+  record Found(List<String> signs, boolean withheld, boolean restored) {}
+
   Reply show(Exchange exchange) {
-    var read = new Command.ReadFeed(feed(exchange));
-    return Reply.ok(
-        new Signs(
-            keepsSigns(exchange)
-                ? requireNonNull(backend.manifest().submit(read, exchange.deadline()).signs())
-                : List.of()));
+    var read = new Command.ReadFeed(feed(exchange), exchange.caller().scope().prefixes());
+    boolean keepsSigns = keepsSigns(exchange);
+    boolean restored = backend.manifest().layout().view().restore() != null;
+    if (!keepsSigns) {
+      return Reply.ok(new Found(List.of(), /* withheld= */ false, restored));
+    }
+    Outcome found = backend.manifest().submit(read, exchange.deadline());
+    return Reply.ok(new Found(requireNonNull(found.signs()), found.number() > 0, restored));
   }
 
   Reply note(Exchange exchange) throws IOException {
@@ -42,7 +46,8 @@ record FeedRoutes(Backend backend) {
     if (!keepsSigns(exchange)) {
       throw new Refusal(Reason.CONFLICT, "the cluster keeps no signs until `reach upgrade`");
     }
-    var _ = backend.manifest().submit(new Command.NoteFeed(feed, signs), exchange.deadline());
+    var note = new Command.NoteFeed(feed, exchange.caller().scope().prefixes(), signs);
+    var _ = backend.manifest().submit(note, exchange.deadline());
     return Reply.ok(new Signs(signs));
   }
 
@@ -52,13 +57,10 @@ record FeedRoutes(Backend backend) {
     return FormatLevel.current() >= FormatLevel.SECOND;
   }
 
-  /// Tokens with the same prefixes share their feeds, so that one can follow another.
   private static String feed(Exchange exchange) {
     String name = exchange.context().pathParam("name");
     requireWord("a feed's name", name);
-    Scope scope = exchange.caller().scope();
-    String team = Secrets.derive("feeds", String.join("\n", new TreeSet<>(scope.prefixes())));
-    return scope.isAll() ? name : team + "/" + name;
+    return name;
   }
 
   private static void requireWord(String what, String word) {

@@ -80,11 +80,12 @@ public sealed interface Command {
   /// The outcome's number is the snapshot of the newest erasure, or 0. From format level 8 on.
   record ReadLastErasure() implements Query {}
 
-  /// Adds to the signs that a feed has left. From format level 8 on.
-  record NoteFeed(String feed, List<String> signs) implements Command {}
+  /// Adds to the signs that a feed has left with a token's prefixes. From format level 8 on.
+  record NoteFeed(String feed, List<String> prefixes, List<String> signs) implements Command {}
 
-  /// The outcome has those signs. From format level 8 on.
-  record ReadFeed(String feed) implements Query {}
+  /// The outcome has the signs that were left within these prefixes. Its number is 1 if others were
+  /// left partly within them. From format level 8 on.
+  record ReadFeed(String feed, List<String> prefixes) implements Query {}
 
   /// The outcome has the [Expiry], unless it has this fingerprint.
   record ReadExpiry(long known) implements Query {}

@@ -17,7 +17,6 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Deadline;
 import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Shape;
@@ -176,7 +175,7 @@ class TeamTokensTest extends WithGateway {
   }
 
   @Test
-  void aFeedsSignsAreKeptFromTheUpgradeOnAndSharedOnlyUnderTheSamePrefixes() {
+  void aFeedsSignsAreKeptFromTheUpgradeOnAndHiddenFromOtherTeams() {
     String token = team("producer");
     problem(call("POST /v1/feeds/f", token, "{'signs':['a']}"), 409);
     assertThat(json(call("GET /v1/feeds/f", token, ""), 200).get("signs")).isEmpty();
@@ -185,11 +184,26 @@ class TeamTokensTest extends WithGateway {
     problem(call("POST /v1/feeds/f", token, "{'signs':['a b']}"), 400);
     json(call("POST /v1/feeds/f", token, "{'signs':['a']}"), 200);
     assertThat(json(call("GET /v1/feeds/f", team("producer"), ""), 200).get("signs")).hasSize(1);
-    assertThat(json(server.get("/v1/feeds/f"), 200).get("signs")).isEmpty();
+    assertThat(feedUnder("'zenith/'")).contains("\"signs\":[]", "\"withheld\":false");
   }
 
   @Test
-  @ExpectedToFail("feeds are kept apart by their tokens' exact prefixes")
+  void aTokenWithOnlySomeOfAFeedsPrefixesLearnsOnlyThatItHasSigns() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    String token = issue("first", "producer", ",'prefixes':['a/','b/']");
+    json(call("POST /v1/feeds/f", token, "{'signs':['x']}"), 200);
+    for (String prefixes : List.of("'a/'", "'a/1/'", "'b','c/'")) {
+      assertThat(feedUnder(prefixes)).contains("\"signs\":[]", "\"withheld\":true");
+    }
+    assertThat(feedUnder("'c/','b','a/'")).contains("\"signs\":[\"x\"]", "\"withheld\":false");
+  }
+
+  private String feedUnder(String prefixes) {
+    String token = issue("t" + prefixes.hashCode(), "producer", ",'prefixes':[" + prefixes + "]");
+    return call("GET /v1/feeds/f", token, "").body();
+  }
+
+  @Test
   void aFeedKeepsItsSignsWhenItsTokenIsWidened() {
     FormatLevel.learn(FormatLevel.SECOND);
     json(call("POST /v1/feeds/f", team("producer"), "{'signs':['a']}"), 200);

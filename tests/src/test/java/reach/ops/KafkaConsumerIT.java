@@ -36,6 +36,7 @@ class KafkaConsumerIT extends WithCluster {
   private static final String UPPER = LOWER.toUpperCase(Locale.ROOT);
 
   private final List<Process> consumers = new ArrayList<>();
+  private Path program = Outcome.LAUNCHER.resolveSibling("docs/examples/kafka_consumer.py");
   private URI gateway;
   private String cluster;
   private String token;
@@ -46,13 +47,17 @@ class KafkaConsumerIT extends WithCluster {
   @BeforeEach
   void startCluster() throws Exception {
     assumeTrue(Outcome.ofProcess(temp, "sh", "-c", "command -v python3").exit() == 0);
+    found();
+    ingest("s");
+    Files.createDirectory(temp.resolve("offsets"));
+    Files.createDirectory(temp.resolve("members"));
+  }
+
+  private void found() throws Exception {
     up("--nodes", 1, "--port", TestPorts.reserve()).succeeded();
     gateway = folder().blueprint().urls().getFirst();
     token = folder().token();
-    ingest("s");
     cluster = Json.MAPPER.readTree(get(0, "/v1/fence").body()).path("cluster").asString();
-    Files.createDirectory(temp.resolve("offsets"));
-    Files.createDirectory(temp.resolve("members"));
   }
 
   @AfterEach
@@ -105,9 +110,7 @@ class KafkaConsumerIT extends WithCluster {
 
   @Test
   void aMessageOutsideItsTokensPrefixesStopsIt() throws Exception {
-    try (ReachClient client = client()) {
-      token = client.createToken(new TokenRequest("feed", "producer", List.of("acme/"), null));
-    }
+    useTokenFor("acme/");
     publish(0, message("zenith/1", "h1", "add"));
     assertThat(refusal()).contains("outside the token's prefixes");
   }
@@ -408,6 +411,52 @@ class KafkaConsumerIT extends WithCluster {
   }
 
   @Test
+  void aTokenWithOtherPrefixesDoesNotHideThatOffsetsWereDropped() throws Exception {
+    useTokenFor("acme/", "geo/");
+    publish(0, message("acme/1", "a", "add"));
+    copyThrough("1");
+    Files.delete(offsets());
+
+    useTokenFor("acme/", "geo/", "web/");
+    assertThat(refusal()).contains("dropped the group's offsets");
+    useTokenFor("acme/");
+    assertThat(refusal()).contains("a token of other prefixes", "--group");
+    accept("reset");
+    copyThrough("1");
+  }
+
+  @Test
+  void aRestoredClusterDoesNotReadFromTheStartUnaskedOnceTheOldOffsetsAreGone() throws Exception {
+    publish(0, message("t", "a", "add"));
+    copyThrough("1");
+    run("delete", "t").succeeded();
+    run("backup", "--to", temp.resolve("place")).succeeded();
+    run("down").succeeded();
+    Files.move(dir(), temp.resolve("lost"));
+    Files.delete(offsets());
+    found();
+    run("restore", "--from", temp.resolve("place")).succeeded();
+
+    assertThat(refusal()).contains("was restored", "--from-start", "deletions");
+    copyThrough("1", "--from-start");
+  }
+
+  @Test
+  void aGroupThatReadBeforeTheClustersNameChangedDoesNotBeginUnasked() throws Exception {
+    publish(0, message("t", "a", "add"));
+    copyThrough("1");
+    Files.delete(offsets());
+    // The consumer learns of an accepted loss only by the name in a fence.
+    Path copy = Files.createDirectory(temp.resolve("examples"));
+    Files.writeString(
+        copy.resolve("reach_client.py"),
+        Files.readString(program.resolveSibling("reach_client.py"))
+            + "\nReach.fence = lambda self, fence=Reach.fence: fence(self) | {'cluster': 'new'}\n");
+    program = Files.copy(program, copy.resolve("kafka_consumer.py"));
+    assertThat(refusal()).contains("accepted a loss", "--from-start");
+  }
+
+  @Test
   void aMirrorIsNotReadFromItsStartButFromOffsetsThatAreSet() throws Exception {
     publish(0, message("s", "a", "add"));
     copyThrough("1");
@@ -433,6 +482,13 @@ class KafkaConsumerIT extends WithCluster {
     rewrite(message("t", "a", "add"), message("t", "a", "remove"), message("t", "c", "add"));
     assertThat(refusalOf(running)).contains("other messages than were read", "--accept reset");
     assertThat(committed()).isEqualTo("2");
+  }
+
+  private void useTokenFor(String... prefixes) throws Exception {
+    String name = "feed" + consumers.size();
+    try (ReachClient client = client()) {
+      token = client.createToken(new TokenRequest(name, "producer", List.of(prefixes), null));
+    }
   }
 
   private void rewrite(String... messages) throws IOException {
@@ -506,7 +562,6 @@ class KafkaConsumerIT extends WithCluster {
     Path folder = Files.createTempDirectory(temp, "consumer");
     Files.write(folder.resolve("cluster.json"), Json.write(Map.of("urls", List.of(url))));
     Files.writeString(folder.resolve("token"), token);
-    Path program = Outcome.LAUNCHER.resolveSibling("docs/examples/kafka_consumer.py");
     var python =
         new ProcessBuilder(
             "python3",

@@ -52,7 +52,7 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<String, Long> householdLimits,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<String, Integer> levels,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<String> backupFolders,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable SortedMap<String, List<String>> feeds,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<FeedSigns.Feed> feeds,
       DigestTable.@Nullable Stored digests,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long describedAt,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Expiry expiry,

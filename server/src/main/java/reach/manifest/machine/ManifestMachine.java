@@ -23,6 +23,7 @@ import reach.api.DigestCase;
 import reach.api.DigestSettings;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.Scope;
 import reach.catalog.StateMachine;
 import reach.cluster.NodeConfig;
 import reach.cluster.VoterSet;
@@ -117,7 +118,7 @@ public final class ManifestMachine implements StateMachine {
   private TreeMap<String, Command.BootRequest> grantedBoots = new TreeMap<>();
   private TreeMap<String, Long> householdLimits = new TreeMap<>();
   private TreeMap<String, Integer> levels = new TreeMap<>();
-  private FeedSigns feeds = new FeedSigns(Map.of());
+  private FeedSigns feeds = new FeedSigns(List.of());
   private long epoch;
   private long unusedThrough;
   private long describedAt;
@@ -393,9 +394,12 @@ public final class ManifestMachine implements StateMachine {
       case Command.ReadLastErasure() -> {
         return Result.of(requests.erasures().newest());
       }
-      case Command.NoteFeed(String feed, List<String> signs) -> feeds.note(feed, signs);
-      case Command.ReadFeed(String feed) -> {
-        return new Result(0, List.of(), null, null, null, feeds.of(feed));
+      case Command.NoteFeed(String feed, var prefixes, var signs) ->
+          feeds.note(feed, prefixes, signs);
+      case Command.ReadFeed(String feed, var prefixes) -> {
+        var reader = new Scope(prefixes);
+        int withheld = feeds.withholds(feed, reader) ? 1 : 0;
+        return new Result(withheld, List.of(), null, null, null, feeds.of(feed, reader));
       }
       case Command.ReadPurged() -> {
         return Result.of(requests.erasures().purgedThrough());
@@ -838,7 +842,7 @@ public final class ManifestMachine implements StateMachine {
     requests
         .loads()
         .restorePrefixes(Objects.requireNonNullElse(saved.fields().loadPrefixes(), Map.of()));
-    feeds = new FeedSigns(Objects.requireNonNullElse(saved.fields().feeds(), Map.of()));
+    feeds = new FeedSigns(Objects.requireNonNullElse(saved.fields().feeds(), List.of()));
     epoch = saved.fields().epoch();
     boots = saved.fields().boots();
     grantedBoots = Objects.requireNonNullElseGet(saved.fields().grantedBoots(), TreeMap::new);

@@ -13,6 +13,8 @@ import reach.manifest.Outcome;
 import reach.runtime.Versioned;
 
 class FeedSignsTest {
+  private static final List<String> ALL = List.of("");
+
   private ManifestMachine machine = new ManifestMachine(Configs.of(5, 4, 3));
 
   @Test
@@ -23,7 +25,7 @@ class FeedSignsTest {
     machine = new ManifestMachine(Configs.of(5, 4, 3));
     machine.restore(checkpoint);
 
-    assertThat(apply(new Command.ReadFeed("feed")).signs())
+    assertThat(apply(new Command.ReadFeed("feed", ALL)).signs())
         .hasSize(256)
         .startsWith("2")
         .endsWith("0", "new");
@@ -34,11 +36,11 @@ class FeedSignsTest {
     IntStream.range(0, 1_000).forEach(feed -> note("f" + feed, "a"));
     assertThat(note("more", "a").refused()).isEqualTo(Reason.TOO_LARGE);
     note("f0", "b");
-    assertThat(apply(new Command.ReadFeed("f0")).signs()).containsExactly("a", "b");
+    assertThat(apply(new Command.ReadFeed("f0", ALL)).signs()).containsExactly("a", "b");
   }
 
   private Outcome note(String feed, String... signs) {
-    return apply(new Command.NoteFeed(feed, List.of(signs)));
+    return apply(new Command.NoteFeed(feed, ALL, List.of(signs)));
   }
 
   private Outcome apply(Command command) {

@@ -22,7 +22,7 @@ class QueriesTest {
             new Command.Judge(new ChangeRequest(new IdempotencyKey(1, 2, 3), null)),
             new Command.ReadPurged(),
             new Command.ReadLastErasure(),
-            new Command.ReadFeed("feed"),
+            new Command.ReadFeed("feed", List.of("")),
             new Command.FindBackup(1),
             new Command.FindBackupFolder(List.of("folder")))) {
       byte[] sent = Versioned.write(new Envelope(0, question));
