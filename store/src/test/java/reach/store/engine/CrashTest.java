@@ -1,5 +1,9 @@
 package reach.store.engine;
 
+import reach.base.Refusal;
+import reach.wire.FormatLevel;
+import reach.wire.Checksum;
+import java.nio.file.NoSuchFileException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.store.StoreContract.checkReader;
 import static reach.store.StoreContract.checkSteps;
@@ -78,6 +82,13 @@ class CrashTest {
     assertThat(forgot).isTrue();
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noCrashLeavesASpareIndexThatTakesAFlushBack(long seed) throws IOException {
+    FormatLevel.learn(FormatLevel.SECOND);
+    everyCrashLeavesAWholeSnapshotThatWasNotTakenBack(seed);
+  }
+
   private void run(long seed) throws IOException {
     Path home = dir.resolve("home");
     var disk = new SimulatedDisk(home);
@@ -127,7 +138,8 @@ class CrashTest {
     Path image = dir.resolve("image");
     try {
       disk.crashInto(image, () -> kind == 0 || (kind == 1 && random.nextBoolean()));
-      int begun = isUnfinished(image) ? 1 : 0;
+      loseTheIndexIfItHasASpare(image);
+int begun = isUnfinished(image) ? 1 : 0;
       unfinished += begun;
       try (Store store = Stores.open(image, limits, random.nextLong())) {
         assertThat(store.applied()).isGreaterThanOrEqualTo(promised).isEqualTo(store.flushed());
@@ -140,11 +152,21 @@ class CrashTest {
         store.verify();
         assertThat(SimulatedDisk.filesIn(image).stream().mapToLong(f -> f.toFile().length()).sum())
             .as("no file is left over")
-            .isEqualTo(store.diskBytes() + image.resolve("index").toFile().length());
+            .isEqualTo(store.diskBytes() + image.resolve("index").toFile().length() + image.resolve("index.spare").toFile().length());
       }
       SafeFiles.deleteTree(image);
     } catch (IOException e) {
       throw new AssertionError(e);
+    }
+  }
+
+  /// A spare that passes its checksum must keep every promise of the index.
+  private static void loseTheIndexIfItHasASpare(Path image) throws IOException {
+    try {
+      byte[] spare = Files.readAllBytes(image.resolve("index.spare"));
+      Files.write(image.resolve(IndexFormat.FILE), Checksum.seal(Checksum.unseal(spare, "it")));
+    } catch (NoSuchFileException | Refusal _) {
+      // The index stays.
     }
   }
 

@@ -1,5 +1,6 @@
 package reach.store.engine.mend;
 
+import reach.store.engine.write.SpareIndex;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +69,8 @@ import reach.store.tree.TreeName;
 /// | the log of a part of a snapshot | [its runs, and outlines][PartLogs], if they give its digest |
 /// | a run of an open load | [the logs][LostLoads], if they reach back to its opening, or else [other copies][OldLoads] |
 /// | a frame of the tables that no other copy has | [a draft][TablesDraft] with its checksum |
-/// | one bit of the [index][FlippedIndex] or of a [frame of the tables][FlippedTables] | its checksum |
+/// | the index | [its spare][LostIndex] |
+/// | one bit of the index or of a [frame of the tables][FlippedTables] | its checksum |
 /// | one bit of a page of an older load | its checksum |
 /// | a file of details | its sound pages, and [other copies' versions][DetailMender] |
 /// | a log that only pins need, otherwise | nowhere: the pins up to its end are given up |
@@ -105,19 +107,15 @@ public final class Mender {
 
   static boolean mend(Folder folder, Donors donors) throws IOException {
     try (var created = new NewFiles(folder, Thread.currentThread()::isInterrupted)) {
-      byte[] index = FlippedIndex.read(folder);
-      boolean flipped = !Arrays.equals(index, Recovery.readIndex(folder));
-      if (flipped) {
-        folder.disk().replace(folder.indexFile(), index);
-      }
-      return withIndex(folder, new Mender(folder, donors, created)::mend) || flipped;
+      boolean lostIndex = LostIndex.mend(folder);
+      return withIndex(folder, new Mender(folder, donors, created)::mend) || lostIndex;
     }
   }
 
   private static <T> T withIndex(Folder folder, IOFunction<Index, T> work) throws IOException {
     List<Run> runs = new ArrayList<>();
     try {
-      byte[] bytes = FlippedIndex.read(folder);
+      byte[] bytes = LostIndex.read(folder);
       return work.apply(
           IndexFormat.read(bytes, folder.path(), folder.identity(), runs, Run::openEvenIfDamaged));
     } catch (InternalError e) {
@@ -299,13 +297,9 @@ public final class Mender {
     rewriteParts(index.history(), index, failed);
     rewriteParts(index.history().reversed(), index, failed);
     if (!damaged.isEmpty()) {
-      Index next =
-          withRunsRebuilt(withoutNeedlessFiles(withDetailsRebuilt(withTablesGuessed(index))));
+      Index next = withLoadsAndDaysRebuilt(withTablesAndPairsRebuilt(index));
       next.files().keySet().forEach(this::requireSound);
-      if (!Objects.equals(next.tables(), index.tables())) {
-        Recovery.verify(folder, next);
-      }
-      commit(next);
+      commit(next, created);
     }
     return !failed.isEmpty();
   }
@@ -352,13 +346,30 @@ public final class Mender {
     }
   }
 
-  private Index withTablesGuessed(Index index) throws IOException {
+  /// New tables are committed once the pairs confirm them. Other copies need them to borrow loads
+  /// and days, and this one may have to wait for theirs.
+  private Index withTablesAndPairsRebuilt(Index index) throws IOException {
+    try (var tables = new NewFiles(folder, Thread.currentThread()::isInterrupted)) {
+      Index guessed = withTablesGuessed(index, tables);
+      Index next = withPairsRebuilt(withoutNeedlessFiles(withDetailsRebuilt(guessed)));
+      if (!Objects.equals(guessed.tables(), index.tables())) {
+        SortedMap<TreeName, Tree> pairs = new TreeMap<>(next.trees());
+        pairs.keySet().removeIf(name -> !name.isNet());
+        next.with(pairs).files().keySet().forEach(this::requireSound);
+        Recovery.verify(folder, next.with(pairs));
+        commit(guessed, tables);
+      }
+      return next;
+    }
+  }
+
+  private Index withTablesGuessed(Index index, NewFiles tables) throws IOException {
     Index.SavedTables saved = index.tables();
     if (saved == null || !damaged.contains(saved.file())) {
       return index;
     }
     var drafts = new TablesDraft(index, new SavedCounts(index, this::isDamaged), donors);
-    StoreFile file = created.create(StoreFile.Kind.TABLES);
+    StoreFile file = tables.create(StoreFile.Kind.TABLES);
     return FlippedTables.rewrite(saved, file, folder, donors, drafts)
         ? index.with(new Index.SavedTables(file, saved.bytes(), saved.generation()))
         : index;
@@ -392,7 +403,7 @@ public final class Mender {
     return next;
   }
 
-  private Index withRunsRebuilt(Index index) throws IOException {
+  private Index withPairsRebuilt(Index index) throws IOException {
     Index next = index;
     for (Flushed flushed : index.history()) {
       next = next.with(flushed.generation(), rebuilt(flushed));
@@ -404,6 +415,11 @@ public final class Mender {
         next = next.with(trees);
       }
     }
+    return next;
+  }
+
+  private Index withLoadsAndDaysRebuilt(Index index) throws IOException {
+    Index next = index;
     for (TreeName name : index.trees().keySet()) {
       if (name.isStaged() && anyDamaged(index.tree(name).runs().toList())) {
         requireRoom(index.tree(name).runs().toList());
@@ -567,9 +583,10 @@ public final class Mender {
   }
 
   /// Opening the store deletes the files that are no longer named.
-  private void commit(Index next) throws IOException {
+  private void commit(Index next, NewFiles files) throws IOException {
+new SpareIndex(folder).delete();
     folder.disk().syncFolder(folder.path());
-    var _ = created.handOver();
+    var _ = files.handOver();
     folder.disk().replace(folder.indexFile(), IndexFormat.write(next, folder.identity()));
   }
 

@@ -29,6 +29,10 @@ public record Folder(Path path, String identity, Environment environment, long d
     return path.resolve(IndexFormat.FILE);
   }
 
+  public Path spareIndexFile() {
+    return path.resolve(IndexFormat.FILE + ".spare");
+  }
+
   public StoreFile newFile(StoreFile.Kind kind) {
     return new StoreFile(path, kind, environment.salts().getAsLong());
   }

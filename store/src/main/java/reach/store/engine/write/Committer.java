@@ -33,6 +33,7 @@ public final class Committer {
   private final Folder folder;
   private final Views views;
   private final Headroom headroom;
+  private final SpareIndex spare;
   private final ReentrantLock lock = new ReentrantLock(true);
 
   /// Files to delete after the next commit, unless it names them.
@@ -45,11 +46,13 @@ public final class Committer {
   private final Set<Path> closedCheckpoints = ConcurrentHashMap.newKeySet();
 
   private volatile long cleanThrough;
+ private volatile boolean hasSpare;
 
   public Committer(Folder folder, Views views) {
     this.folder = folder;
     this.views = views;
     headroom = new Headroom(folder);
+ spare = new SpareIndex(folder);
     cleanThrough = views.index().cleanThrough();
   }
 
@@ -76,17 +79,46 @@ public final class Committer {
 
   /// Only within [#exclusively].
   public void commit(Index proposed, NewFiles created) throws IOException {
+    requireOpen();
+    Index next = proposed.withCleanThrough();
+    byte[] bytes = IndexFormat.write(next, folder.identity());
+    spare.delete();
+    try {
+      replace(next, bytes, created);
+    } catch (IOException | RuntimeException e) {
+      writeSpare();
+      throw e;
+    }
+    hasSpare = spare.write(bytes);
+  }
+
+  /// Writes the [SpareIndex] if no commit has, since the store was opened or [#doubtSpare].
+  public void keepSpare() throws IOException {
+    if (!hasSpare && SpareIndex.isCopy()) {
+      boolean _ =
+          exclusively(
+              _ -> {
+requireOpen();
+spare.delete();
+                writeSpare();
+                return true;
+              });
+    }
+  }
+
+  /// Nothing reads the spare of a sound store, so damage to it would stay.
+  public void doubtSpare() {
+    hasSpare = false;
+  }
+
+  private void requireOpen() throws IOException {
     if (views.isClosed()) {
       throw new InterruptedIOException("the store was closed before a commit");
     }
-    Index next = proposed.withCleanThrough();
-    byte[] bytes = IndexFormat.write(next, folder.identity());
-    headroom.releaseForIndex();
-    try {
-      replace(next, bytes, created);
-    } finally {
-      headroom.holdForIndex(bytes.length);
-    }
+  }
+
+  private void writeSpare() {
+    hasSpare = spare.write(IndexFormat.write(views.index(), folder.identity()));
   }
 
   private void replace(Index next, byte[] bytes, NewFiles created) throws IOException {

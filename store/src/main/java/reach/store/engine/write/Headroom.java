@@ -6,8 +6,7 @@ import reach.store.engine.state.Folder;
 import reach.store.file.Disk;
 
 /// The room that a store needs in order to give room back. No file goes before a new index is
-/// written, and no change log before the tables are saved. Only for the holder of the [Committer]'s
-/// lock.
+/// written, and no change log before the tables are saved.
 public final class Headroom {
   private static final long MOST_BYTES = 64L << 20;
   private static final int DISK_PARTS = 32;
@@ -17,15 +16,8 @@ public final class Headroom {
 
   private final Folder folder;
 
-  /// Holds the room of the next index on a disk that is filling, against other programs too.
-  private final Path spare;
-
-  private boolean held;
-
   Headroom(Folder folder) {
     this.folder = folder;
-    spare = folder.path().resolve("index.room");
-    held = spare.toFile().exists();
   }
 
   /// Fails unless the disk has this much free beyond the headroom.
@@ -47,22 +39,7 @@ public final class Headroom {
     return Math.min(MOST_BYTES, diskBytes / DISK_PARTS);
   }
 
-  void releaseForIndex() throws IOException {
-    if (held) {
-      folder.disk().delete(spare);
-      held = false;
-    }
-  }
-
-  void holdForIndex(int indexBytes) {
-    if (folder.disk().freeBytes(folder.path()) >= FILLING * bytes()) {
-      return;
-    }
-    held = true;
-    try (Disk.Output out = folder.disk().open(spare, 0)) {
-      out.write(new byte[indexBytes], indexBytes);
-    } catch (IOException _) {
-      // The commit's outcome stands, and the next one tries again.
-    }
+  boolean isFilling() {
+    return folder.disk().freeBytes(folder.path()) < FILLING * bytes();
   }
 }

@@ -1,5 +1,6 @@
 package reach.store.engine.mend;
 
+import reach.wire.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -276,22 +277,60 @@ class MendingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a copy with no index cannot tell which of its runs count, nor at which snapshot",
-      withExceptions = Refusal.class)
   void anOldPairComesFromACopyWithNoIndex() throws IOException {
+    raiseTheLevelUnder(other);
     expireThrough(model.snapshots());
     Files.delete(other.resolve(IndexFormat.FILE));
     for (Run run : inIndex(Index::liveRuns)) {
       flip(run.file().path(), 22);
     }
-    try {
-      assertThat(mend(List.of(other), true)).isTrue();
-    } catch (Refusal unable) {
-      new ClosedCopy(dir, LIMITS).assertIsRefusedAsDamaged();
-      throw unable;
+    assertThat(mend(List.of(other), true)).isTrue();
+    checkFrom(model.snapshots());
+  }
+
+  /// The store is idle, and commits nothing more.
+  private static void raiseTheLevelUnder(Path folder) throws IOException {
+    try (Store store = Stores.open(folder, OTHER_LIMITS, 5)) {
+      FormatLevel.learn(FormatLevel.SECOND);
+      boolean _ = store.compact(0);
     }
-    assertThatNoException().isThrownBy(() -> checkFrom(model.snapshots()));
+  }
+
+  @Test
+  void anIndexThatIsZeroedCutOrGoneComesFromItsSpare() throws IOException {
+    FormatLevel.learn(FormatLevel.SECOND);
+    Path index = dir.resolve(IndexFormat.FILE);
+    for (int round = 1; round <= 3; round++) {
+      long horizon = round * model.snapshots() / 3;
+      expireThrough(horizon);
+      byte[] sound = Files.readAllBytes(index);
+      switch (round) {
+        case 1 -> Files.write(index, new byte[sound.length]);
+        case 2 -> Files.write(index, Arrays.copyOf(sound, 20));
+        default -> Files.delete(index);
+      }
+      new ClosedCopy(dir, LIMITS).assertIsRefusedAsDamaged();
+      assertThat(mend(List.of(), false)).isTrue();
+      assertThat(index).hasBinaryContent(sound);
+      checkFrom(horizon);
+    }
+  }
+
+  @Test
+  void aScrubRenewsTheSpareIndex() throws IOException {
+    FormatLevel.learn(FormatLevel.SECOND);
+    try (Store store = Stores.open(dir, LIMITS, 5)) {
+      Stores.settle(store, 0);
+      Files.write(dir.resolve("index.spare"), new byte[9_000]);
+      store.verify();
+      Stores.settle(store, 0);
+    }
+    assertThat(dir.resolve("index.spare")).hasSameBinaryContentAs(dir.resolve(IndexFormat.FILE));
+  }
+
+  @Test
+  void noSpareIndexIsLeftForTheOlderReleaseToOutdate() {
+    assertThat(dir.resolve("index.spare")).doesNotExist();
   }
 
   @Test

@@ -158,9 +158,6 @@ class UnsharedFilesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a copy keeps its mended tables only with its load, and lends none without them",
-      withExceptions = AssertionError.class)
   void copiesWhoseTablesAndOldLoadsAreAllDamagedMendEachOther() throws IOException {
     enlargeTheLoad();
     ClosedCopy first = copy(200, log.size());
