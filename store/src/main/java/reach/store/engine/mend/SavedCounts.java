@@ -1,5 +1,8 @@
 package reach.store.engine.mend;
 
+import reach.store.run.DamagedScan;
+import reach.store.tree.Holes;
+import reach.store.tree.Tree;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
@@ -34,6 +37,11 @@ final class SavedCounts {
       long pair = pairs.records[pairs.at];
       count(byList ? pair : Records.swap(pair), 1);
     }
+    for (TreeName load : index.trees().keySet()) {
+      if (load.isStaged()) {
+        noteNumbersIn(index.tree(load));
+      }
+    }
     var format = new LogFormat();
     for (Generation later : index.afterTables()) {
       later
@@ -52,14 +60,32 @@ final class SavedCounts {
     }
   }
 
+  private void noteNumbersIn(Tree load) throws IOException {
+    var holes = new Holes();
+    for (Run run : LostDays.mapped(load, holes).runs().toList()) {
+      for (var staged = new DamagedScan(run, 0, Records.END, holes); staged.has(1); staged.at++) {
+        addDegree(Records.minor(staged.records[staged.at]), 0);
+      }
+    }
+  }
+
   private void count(long pair, int change) {
     sizes.add(Records.major(pair), change);
-    IntArrayList bucket = degrees[HouseholdNumbers.bucket(Records.minor(pair))];
-    int ordinal = HouseholdNumbers.ordinal(Records.minor(pair));
+    addDegree(Records.minor(pair), change);
+  }
+
+  private void addDegree(int number, int change) {
+    IntArrayList bucket = degrees[HouseholdNumbers.bucket(number)];
+    int ordinal = HouseholdNumbers.ordinal(number);
     while (bucket.size() <= ordinal) {
       bucket.add(0);
     }
     bucket.elements()[ordinal] += change;
+  }
+
+  /// Through the last that has a live or a staged pair.
+  int numbersSeenIn(int bucket) {
+    return degrees[bucket].size();
   }
 
   int degree(int number) {

@@ -1,5 +1,6 @@
 package reach.store.engine.mend;
 
+import java.util.stream.Stream;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 import static reach.store.HouseholdNumbers.BUCKETS;
@@ -37,6 +38,11 @@ final class TablesDraft {
   /// About how much of the tables one request is for.
   private static final long ASKED_BYTES = 1 << 20;
 
+  /// The copy that a draft takes its households from.
+  ///
+  /// @param ahead whether to suppose that it lists some which this one has yet to get
+  private record Source(int copy, boolean ahead) {}
+
   private final SavedCounts counts;
   private final Donors donors;
   private final long snapshot;
@@ -58,16 +64,18 @@ final class TablesDraft {
   Optional<byte[]> of(FramePatcher.Found frame, byte[] before) {
     TablesFormat.Listing earlier = TablesFormat.listingOf(before);
     return IntStream.iterate(0, copy -> copy == 0 || copy < given.size(), copy -> copy + 1)
-        .mapToObj(copy -> draft(frame.content(), earlier, copy))
+        .boxed()
+.flatMap(copy -> Stream.of(new Source(copy, false), new Source(copy, true)))
+.map(source -> draft(frame.content(), earlier, source))
         .flatMap(draft -> Splices.of(frame.content(), draft))
         .filter(guess -> Checksum.of(guess) == frame.checksum())
         .findFirst();
   }
 
-  private byte[] draft(byte[] damaged, TablesFormat.Listing earlier, int copy) {
+  private byte[] draft(byte[] damaged, TablesFormat.Listing earlier, Source source) {
     var out = new WireWriter();
     for (int next = earlier.nextBucket(); next < BUCKETS && out.size() < damaged.length; next++) {
-      bucketAt(damaged, out.size(), next, copy)
+      bucketAt(damaged, out.size(), next, source)
           .ifPresent(found -> found.write(counts::degree, out));
     }
     SizeTable sizes = counts.sizes();
@@ -88,16 +96,16 @@ final class TablesDraft {
   }
 
   /// Empty if the tables seem to have no part for it.
-  private Optional<Bucket> bucketAt(byte[] damaged, int at, int bucket, int copy) {
+  private Optional<Bucket> bucketAt(byte[] damaged, int at, int bucket, Source source) {
     Optional<Glimpse> seen = TablesFormat.glimpse(damaged, at);
-    List<Household> theirs = householdsOf(bucket, copy);
+    List<Household> theirs = householdsOf(bucket, source.copy);
     if (seen.isPresent() && seen.get().bucket().number() == bucket) {
       return Optional.of(corrected(seen.get().bucket(), theirs));
     }
     boolean followed =
         seen.filter(Glimpse::countsAgree).isPresent()
             || TablesFormat.pageAt(damaged, at).isPresent();
-    List<Household> saved = theirs.stream().takeWhile(not(counts::isNumberedLater)).toList();
+    List<Household> saved = theirs.stream().limit(source.ahead ? counts.numbersSeenIn(bucket) : theirs.size()).takeWhile(not(counts::isNumberedLater)).toList();
     return saved.isEmpty() || (followed && !counts.hasPairsIn(bucket))
         ? Optional.empty()
         : Optional.of(new Bucket(bucket, new BitSet(), Households.of(saved)));
