@@ -113,19 +113,21 @@ final class GroupMoves {
     }
   }
 
-  /// With adds stopped, a nearly full disk never comes to fail. The target needs room for the
-  /// tables too, or it would be as full, and hand the group back.
+  /// With adds stopped, a nearly full disk never comes to fail.
   private void relieve(String full, int group) {
     List<String> holders = layout.placement(group).holders();
-    long needed =
-        observation.roomFor(group)
-            + observation.shard(full).orElseThrow().households().tableBytes(group);
-    bestTarget(
-            group,
-            full,
-            node ->
-                roomOn(node) >= needed && capacity.hasRoom(node, group, inHeapOf(node), holders))
+    Predicate<String> fits =
+        node ->
+            hasRoomForTables(node, group, full)
+                && capacity.hasRoom(node, group, inHeapOf(node), holders);
+    bestTarget(group, full, fits)
         .ifPresent(target -> move(group, new Placement(holders, target.name(), full)));
+  }
+
+  /// A target that had room only for the copy would count as nearly full once it had that.
+  private boolean hasRoomForTables(String target, int group, String from) {
+    long tables = observation.shard(from).orElseThrow().households().tableBytes(group);
+    return roomOn(target) >= observation.roomFor(group) + tables;
   }
 
   /// Whether a copy is as far as the group's middle one, which in an overload lags too.
@@ -264,10 +266,9 @@ final class GroupMoves {
 
   private boolean tryMove(int group, String from) {
     List<String> holders = layout.placement(group).holders();
-    Predicate<String> hasHeap =
-        node -> capacity.hasRoomToSpare(node, group, inHeapOf(node), from, keptBy(from));
+    Predicate<String> fits = node -> hasRoomForTables(node, group, from) && capacity.hasRoomToSpare(node, group, inHeapOf(node), from, keptBy(from));
     Optional<Placement> better =
-        bestTarget(group, from, hasHeap)
+        bestTarget(group, from, fits)
             .filter(to -> !isOnProbation(to) && fitsWave(group, to.name()))
             .map(to -> new Placement(holders, to.name(), from))
             .filter(next -> improves(next, loadOf(from) - loadOf(next.incoming())));

@@ -1,5 +1,7 @@
 package reach.control;
 
+import static java.util.stream.Collectors.toMap;
+import reach.shard.HeldHouseholds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -43,7 +45,20 @@ class GroupMovesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"12, 0", "20, 1"})
+  void eveningOutLeavesTheTargetRoomToSaveItsTables(long spareMib, int moves) {
+    Observation observation = observation(10 << 20, spareMib << 20, 500_000);
+
+    assertThat(GroupMoves.plan(observation, Set.of(), LagDetector.Verdict.NONE, new Capacity()))
+        .hasSize(moves);
+  }
+
   private static Observation observation(long groupBytes, long spareBytes) {
+    return observation(groupBytes, spareBytes, 0);
+  }
+
+  private static Observation observation(long groupBytes, long spareBytes, long households) {
     Map<String, Heartbeat.Report> answers = new HashMap<>();
     Map<String, Long> boots = new HashMap<>();
     for (String node : List.of("n0", "n1", "n2", "n3")) {
@@ -59,7 +74,7 @@ class GroupMovesTest {
               spareBytes,
               null,
               false,
-              CapacityTest.ROOMY);
+              new HeldHouseholds(1 << 30, groups.stream().collect(toMap(g -> g, _ -> households))));
       answers.put(
           node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Findings.UNKNOWN, "1"));
       boots.put(node, BOOT);
