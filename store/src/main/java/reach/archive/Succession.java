@@ -1,5 +1,6 @@
 package reach.archive;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -52,7 +53,12 @@ public final class Succession {
       return 0;
     }
     boolean noted = previous.filter(backup -> backup.format() == 1).isEmpty();
-    boolean forgotten = newest.snapshot() > snapshot || (noted && !remembered.test(newest));
+    // A series has one history, so each of its backups of that snapshot vouches for the others.
+    Stream<ListName> alike =
+        lists.reversed().stream()
+            .filter(list -> list.series() == newest.series() && list.cluster().equals(cluster))
+            .filter(list -> list.snapshot() == newest.snapshot());
+    boolean forgotten = newest.snapshot() > snapshot || (noted && alike.noneMatch(remembered));
     return forgotten ? newest.series() : 0;
   }
 

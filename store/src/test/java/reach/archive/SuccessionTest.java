@@ -77,6 +77,17 @@ class SuccessionTest {
     backUp("first", 22);
   }
 
+  /// The catalog cannot tell that 0.7.0 has saved a snapshot again.
+  @Test
+  void aSecondBackupOfARememberedSnapshotShowsNoRollBack() {
+    ListName earlier = backUp("own", 4);
+    ListName first = backUp("own", 5);
+    assertThat(backUp("own", 5, false, List.of("other"))).isGreaterThan(first);
+
+    assertThat(new Succession(archive, "own").abandonedSeries(5, first::equals)).isZero();
+    assertThat(new Succession(archive, "own").abandonedSeries(5, earlier::equals)).isOne();
+  }
+
   @Test
   void aPlaceIsTakenOverOnceAndThenRefusesItsFormerOwner() {
     backUp("old", 50);
