@@ -67,6 +67,13 @@ class ConfigureTest {
   }
 
   @Test
+  void filesOfAClusterWithNoChosenPinPeriodHaveNoFieldThatTheOlderReleaseLacks() throws IOException {
+    configure(HOSTS).succeeded();
+
+    assertThat(node("a.example").resolve(NodeFile.NAME)).content().doesNotContain("chosen");
+  }
+
+  @Test
   void aGatewaysHeapLeavesRoomForItsNames() throws IOException {
     configure(HOSTS).succeeded();
 

@@ -26,7 +26,7 @@ record Moment(
 
   /// Whether an operator gave the pin period when the cluster was made.
   static boolean hasOwnPinPeriod(NodeConfig config) {
-    return config.pinSeconds() != PinPeriod.DEFAULT_SECONDS;
+    return config.pinSecondsChosen() || config.pinSeconds() != PinPeriod.DEFAULT_SECONDS;
   }
 
   static Moment read(ManifestClient manifest, NodeConfig config, Deadline deadline) {

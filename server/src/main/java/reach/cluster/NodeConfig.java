@@ -17,6 +17,7 @@ import reach.sketch.Sharding;
 /// @param secrets the folder with `ca.pem`, `node.pem`, `node.key` (PKCS #8) and `token`
 /// @param members the folder in which a voter keeps what must outlast `data`
 /// @param pinSeconds how long a snapshot can be pinned after the next one was made
+/// @param pinSecondsChosen whether an operator gave that period, although it is the default
 /// @param deadSeconds how long a node may be silent before its data is copied elsewhere
 public record NodeConfig(
     String clusterId,
@@ -28,8 +29,7 @@ public record NodeConfig(
     boolean https,
     Path data,
     Path secrets,
-    Path members,
-    int pinSeconds,
+    Path members, int pinSeconds, boolean pinSecondsChosen,
     int deadSeconds) {
 
   public NodeConfig {
@@ -59,8 +59,7 @@ public record NodeConfig(
         https,
         data,
         secrets,
-        membersBeside(secrets),
-        pinSeconds,
+        membersBeside(secrets), pinSeconds, false,
         deadSeconds);
   }
 

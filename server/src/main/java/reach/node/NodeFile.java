@@ -1,5 +1,6 @@
 package reach.node;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
@@ -25,7 +26,7 @@ public record NodeFile(
     String data,
     String secrets,
     String members,
-    int pinSeconds,
+    int pinSeconds, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pinSecondsChosen,
     int deadSeconds) {
   public static final int VERSION = 1;
   public static final String NAME = "node.json";
@@ -46,7 +47,7 @@ public record NodeFile(
         "%s is not a node's folder: it has no %s".formatted(folder, NAME));
     Path home = folder.toRealPath();
     NodeFile file =
-        SettingsFile.read(home.resolve(NAME), VERSION, NodeFile.class, NodeFile::addMembers);
+        SettingsFile.read(home.resolve(NAME), VERSION, NodeFile.class, NodeFile::complete);
     // Files from before 0.7.0 list no added nodes.
     Founders others =
         SettingsFile.read(
@@ -72,12 +73,18 @@ public record NodeFile(
         home.resolve(file.data),
         home.resolve(file.secrets),
         home.resolve(file.members),
-        file.pinSeconds,
+        file.pinSeconds, file.pinSecondsChosen,
         file.deadSeconds);
   }
 
-  /// Files from before 0.7.0 do not name the folder.
-  private static void addMembers(ObjectNode file) {
+  /// Files have this field only if it is true, so that 0.7.0 can read those of its clusters.
+  public static void addPinChoice(ObjectNode file) {
+    file.putIfAbsent("pin_seconds_chosen", file.booleanNode(false));
+  }
+
+  private static void complete(ObjectNode file) {
+    addPinChoice(file);
+    // Files from before 0.7.0 do not name the folder.
     if (!file.has("members")) {
       Path secrets = Path.of(file.path("secrets").asString(""));
       file.put("members", NodeConfig.membersBeside(secrets).toString());

@@ -24,7 +24,7 @@ public final class SettingsFile {
   }
 
   /// @param complete adds the fields that an earlier release did not write
-  static <T> T read(Path file, int version, Class<T> type, Consumer<ObjectNode> complete)
+  public static <T> T read(Path file, int version, Class<T> type, Consumer<ObjectNode> complete)
       throws IOException {
     try {
       JsonNode tree = Json.MAPPER.readTree(Files.readAllBytes(file));

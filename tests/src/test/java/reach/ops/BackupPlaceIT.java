@@ -253,6 +253,12 @@ class BackupPlaceIT extends WithCluster {
     up("--port", TestPorts.reserve(), "--nodes", 1, "--pin-seconds", 86_400).succeeded();
     run("restore", "--from", place).succeeded();
     assertThat(run("rollout").succeeded()).containsPattern("pin_seconds +86400");
+
+    down();
+    SafeFiles.deleteTree(dir());
+    up("--port", TestPorts.reserve(), "--nodes", 1, "--pin-seconds", 3_600).succeeded();
+    run("restore", "--from", place).succeeded();
+    assertThat(run("rollout").succeeded()).containsPattern("pin_seconds +3600");
   }
 
   @Test

@@ -1,5 +1,10 @@
 package reach.ops.blueprint;
 
+import reach.node.SettingsFile;
+import reach.node.NodeFile;
+import java.nio.file.Path;
+import java.io.IOException;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static reach.base.Checks.require;
 
 import java.net.InetAddress;
@@ -22,7 +27,7 @@ public record Blueprint(
     boolean local,
     Sharding sharding,
     boolean https,
-    int pinSeconds,
+    int pinSeconds, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pinSecondsChosen,
     int deadSeconds,
     List<String> javaOptions,
     List<Member> founders,
@@ -42,6 +47,10 @@ public record Blueprint(
     require(deadSeconds >= 1, "--dead-seconds must be at least 1, got " + deadSeconds);
   }
 
+  public static Blueprint read(Path file) throws IOException {
+    return SettingsFile.read(file, VERSION, Blueprint.class, NodeFile::addPinChoice);
+  }
+
   public List<Member> members() {
     return Stream.concat(founders.stream(), added.stream()).toList();
   }
@@ -52,8 +61,7 @@ public record Blueprint(
         clusterId,
         local,
         sharding,
-        https,
-        pinSeconds,
+        https, pinSeconds, pinSecondsChosen,
         deadSeconds,
         javaOptions,
         founders,

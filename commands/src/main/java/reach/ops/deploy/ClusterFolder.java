@@ -90,7 +90,7 @@ public final class ClusterFolder {
   }
 
   public Blueprint blueprint() throws IOException {
-    return SettingsFile.read(dir.resolve(BLUEPRINT), Blueprint.VERSION, Blueprint.class);
+    return Blueprint.read(dir.resolve(BLUEPRINT));
   }
 
   /// Saves the blueprint, and makes the folder of every node that has none. Existing ones are left
@@ -227,7 +227,7 @@ public final class ClusterFolder {
             DATA,
             SECRETS,
             MEMBERS,
-            blueprint.pinSeconds(),
+            blueprint.pinSeconds(), blueprint.pinSecondsChosen(),
             blueprint.deadSeconds());
     try {
       Path folder = OwnFiles.createFolder(node(member));

@@ -105,7 +105,7 @@ public record PodFolder(Path dir) {
   /// @param volumes where the pod's own `data` and `members` are mounted
   public NodeConfig configOf(String pod, Path volumes, String bind) throws IOException {
     Blueprint blueprint =
-        SettingsFile.read(dir.resolve(BLUEPRINT), Blueprint.VERSION, Blueprint.class);
+        Blueprint.read(dir.resolve(BLUEPRINT));
     Optional<Member> self =
         blueprint.members().stream().filter(member -> Pod.of(member).name.equals(pod)).findAny();
     require(
@@ -125,7 +125,7 @@ public record PodFolder(Path dir) {
         data,
         dir.toAbsolutePath(),
         NodeConfig.membersBeside(data),
-        blueprint.pinSeconds(),
+        blueprint.pinSeconds(), blueprint.pinSecondsChosen(),
         blueprint.deadSeconds());
   }
 }
