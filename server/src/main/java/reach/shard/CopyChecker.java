@@ -1,5 +1,7 @@
 package reach.shard;
 
+import reach.manifest.client.Administration;
+import static java.util.function.Predicate.not;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -47,6 +49,7 @@ final class CopyChecker {
   private final ShardContext node;
   private final Host host;
   private final Replicas replicas;
+private final AbsentPeers absent;
   private final Map<Pairing, Comparison> comparisons = new ConcurrentHashMap<>();
 
   /// How many steps in a row each has had refused.
@@ -62,6 +65,7 @@ final class CopyChecker {
     this.node = node;
     this.replicas = replicas;
     host = node.host();
+absent = new AbsentPeers(host);
   }
 
   void serve() {
@@ -90,8 +94,9 @@ final class CopyChecker {
 
   /// Takes one comparison a step further, and returns how long to rest.
   Duration step() throws IOException {
+    absent.dropReturned();
     List<Pairing> all = pairings().toList();
-    comparisons.keySet().retainAll(all);
+    comparisons.keySet().retainAll(Stream.concat(all.stream(), withAllHolders()).toList());
     refused.keySet().retainAll(all);
     stalled.keySet().forEach(peer -> probe(peer, all));
     List<Pairing> open =
@@ -106,13 +111,14 @@ final class CopyChecker {
       next.replica.store().run(comparison::step);
       refused.remove(next);
     } catch (Refusal refusal) {
-      refused.merge(next, 1, Integer::sum);
+      absent.addSilent(next.peers);
+refused.merge(next, 1, Integer::sum);
       // It may be down or behind, or still run 0.7.0.
       LOG.debug("No comparison yet: {}", refusal.detail());
       return Timing.CHECK_PERIOD.dividedBy(open.size());
     }
     OptionalInt sounder = comparison.sounder();
-    if (sounder.isPresent()) {
+    if (sounder.isPresent() && decides(next)) {
       Member peer = next.peers.get(sounder.getAsInt());
       replicas.sounderPeers().put(next.replica.claim().group(), peer);
       next.replica.store().markUnusable("its pairs or days differ from those on " + peer.name());
@@ -123,6 +129,22 @@ final class CopyChecker {
     }
     long tookNanos = host.scheduler().clock().nanos() - startNanos;
     return Duration.ofNanos(Math.min(REST_TO_WORK * tookNanos, LONGEST_REST.toNanos()));
+  }
+
+  /// An absent holder's vote is waited for until it counts as dead, and throughout a roll.
+  private boolean decides(Pairing pairing) {
+    List<Member> missing =
+        pairingOf(pairing.replica).peers.stream().filter(not(pairing.peers::contains)).toList();
+    return missing.isEmpty() || (missing.stream().allMatch(absent::isDead) && hasRolled());
+  }
+
+  private boolean hasRolled() {
+    Deadline deadline = host.scheduler().after(Timing.BRIEF_TIMEOUT);
+    try {
+      return new Administration(node.manifest()).status(deadline).oldNodes().isEmpty();
+    } catch (Refusal _) {
+      return false;
+    }
   }
 
   private boolean isStalled(Pairing pairing) {
@@ -144,6 +166,15 @@ final class CopyChecker {
   }
 
   private Stream<Pairing> pairings() {
+    return withAllHolders().map(each -> comparisonOf(each).isDone() ? each : withoutAbsent(each));
+  }
+
+  private Pairing withoutAbsent(Pairing all) {
+    List<Member> present = all.peers.stream().filter(not(absent::has)).toList();
+    return present.isEmpty() ? all : new Pairing(all.replica, present);
+  }
+
+  private Stream<Pairing> withAllHolders() {
     return replicas.working().stream()
         .filter(Replica::mayDiffer)
         .filter(this::isHolder)

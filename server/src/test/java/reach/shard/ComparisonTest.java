@@ -94,6 +94,28 @@ class ComparisonTest {
   }
 
   @Test
+  void copiesThatAreEachRefutedInAnotherSegmentEndAsOne() throws IOException {
+    try (Store first = reverted("first");
+        Store second = reverted("second")) {
+      var other = RoaringBitmap.bitmapOf(REVERTED.first() + 1);
+      var batch = new PairBatch();
+      batch.add(Household.of("h0"), other.first());
+      byte[] staged = batch.slices(new Sharding(1, 1), LOAD + 1, DAY)[0];
+      for (Store store : List.of(first, second)) {
+        store.apply(List.of(staged));
+        apply(store, new Change.Redate(Days.NONE, other), new Change.Commit(LOAD + 1, DAY, other));
+      }
+      apply(first, new Change.Redate(Days.NONE, REVERTED));
+      apply(second, new Change.Redate(Days.NONE, other));
+
+      for (Store third : List.of(first, second)) {
+        assertThat(givesWay(first, second, third)).isTrue();
+        assertThat(givesWay(second, first, third)).isFalse();
+      }
+    }
+  }
+
+  @Test
   void copiesThatDifferOnlyInTheirMergesAgree() throws IOException {
     try (Store merged = reverted("merged");
         Store unmerged = reverted("unmerged")) {

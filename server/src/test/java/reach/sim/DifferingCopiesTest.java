@@ -60,6 +60,32 @@ class DifferingCopiesTest {
         });
   }
 
+  @Test
+  void twoCopiesThatDifferWaitForTheThirdOnlyUntilItIsDead() {
+    play(
+        new Shape(6, 3, 3, 3, 1, 1, 6),
+        cluster -> {
+          cluster.await("truncation", () -> !cluster.progress().logIsWhole());
+          SimNode sound = cluster.holders(0).getFirst();
+          SimNode harmed = cluster.holders(0).get(1);
+          SimNode dead = cluster.holders(0).getLast();
+          harmed.kill();
+          sound.givesDigests = false;
+          harmed.undatedPairs = 1;
+          harmed.start();
+          cluster.passSeconds(10);
+          dead.kill();
+          sound.givesDigests = true;
+
+          cluster.await(
+              "a doubt",
+              () -> cluster.status().nodes().stream().anyMatch(node -> node.converting() != null));
+          assertThat(sound.offers).isZero();
+          cluster.await("a rebuild", () -> sound.offers > 0);
+          dead.start();
+        });
+  }
+
   private static int offersIn(Cluster cluster) {
     return cluster.holders(0).stream().mapToInt(holder -> holder.offers).sum();
   }
