@@ -1,5 +1,8 @@
 package reach.expiry;
 
+import java.util.List;
+import java.util.Collections;
+import reach.manifest.client.DiskRoom;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.HashMap;
@@ -40,6 +43,10 @@ public final class Sweeper implements Loop.Step {
   private static final int FEWEST_PAIRS_A_NODE = 60_000;
   private static final int MOST_PAIRS_A_NODE = 1_000_000;
 
+  /// A block takes no more of the disks' room than one part in this many. The rest after it is then too
+  /// short for another gateway to join in.
+  private static final int BLOCKS_IN_ROOM = 16;
+
   /// It rests this many times as long as a block took, so a busy cluster is left more time.
   private static final int REST_TO_WORK = 3;
 
@@ -53,12 +60,18 @@ public final class Sweeper implements Loop.Step {
     Saved append(BlockParts parts, ChangeRequest request, Deadline deadline);
   }
 
+  /// One step of a sweep.
+  ///
+  /// @param next the segment that the sweep goes on with
+  private record Block(Expiry.Sweep sweep, RoaringBitmap segments, long pairs, int next) {}
+
   private final Host host;
   private final ManifestClient manifest;
   private final ExpiryClient expiry;
   private final Dictionary dictionary;
   private final Queries queries;
   private final Log log;
+private final DiskRoom room;
 
   /// By prefix, how many segments the next block of a sweep is likely to take.
   private final Map<String, Integer> strides = new HashMap<>();
@@ -83,6 +96,7 @@ public final class Sweeper implements Loop.Step {
     this.dictionary = dictionary;
     this.queries = queries;
     this.log = log;
+room = new DiskRoom(manifest, host.config().sharding().groups());
     standbyEnd = host.scheduler().after(Duration.ZERO);
     Gauge.builder("reach.expiry.lag.seconds", this::lagSeconds)
         .description("How long pairs that are due to expire have waited")
@@ -111,8 +125,13 @@ public final class Sweeper implements Loop.Step {
       return IDLE_PERIOD;
     }
     madeLastStep = false;
-    step(state, deadline);
+    Block block = step(state, deadline);
     madeLastStep = true;
+    Duration pace = room.paceOf(block.segments.getCardinality(), block.pairs);
+    return Collections.max(List.of(pace, restAfter(startNanos)));
+  }
+
+  private Duration restAfter(long startNanos) {
     // A cluster that is being restored has no plans to leave time for.
     Restore restore = manifest.layout().view().restore();
     long tookNanos = host.scheduler().clock().nanos() - startNanos;
@@ -125,17 +144,35 @@ public final class Sweeper implements Loop.Step {
     return manifest.gateways().stream().takeWhile(each -> !each.name().equals(host.name())).count();
   }
 
-  /// The catalog puts a sweep last after each of its steps.
-  private void step(Expiry state, Deadline deadline) {
-    Expiry.Sweep sweep = state.sweeps().getFirst();
+  /// The catalog puts a sweep last after each of its steps. One that waits for room on the shards'
+  /// disks lets the others pass, since they may make some.
+  private Block step(Expiry state, Deadline deadline) {
     dictionary.sync(deadline);
     var coverage = new Coverage(state.rules(), dictionary.names());
+    var sweeps = state.sweeps().iterator();
+    Block block;
+    do {
+      block = nextBlock(sweeps.next(), coverage, deadline);
+    } while (sweeps.hasNext() && !room.has(block.segments.getCardinality(), block.pairs));
+    room.require(block.segments.getCardinality(), block.pairs);
+    int days = coverage.daysOf(block.sweep.prefix());
+    var expire = new Change.Expire(state.today(), days, block.segments);
+    var swept = new ChangeRequest.Swept(block.sweep, block.next);
+    log.append(
+        BlockParts.sharing(host.config().sharding().groups(), expire),
+        new ChangeRequest(null, swept).on(state.datedTerms()),
+        deadline);
+    room.take(block.segments.getCardinality(), block.pairs);
+return block;
+  }
+
+  private Block nextBlock(Expiry.Sweep sweep, Coverage coverage, Deadline deadline) {
     RoaringBitmap left = coverage.under(sweep.prefix());
     left.remove(0L, sweep.next());
     if (coveredPairs == 0) {
       coveredPairs = queries.total(coverage.all(), deadline).pairs();
     }
-    long mostPairs = mostPairs();
+    long mostPairs = Math.min(mostPairs(), room.mostPairs() / BLOCKS_IN_ROOM);
     RoaringBitmap taken;
     SizeQuery.Total total;
     do {
@@ -147,11 +184,7 @@ public final class Sweeper implements Loop.Step {
     } while (total.pairs() > mostPairs && taken.getCardinality() > 1);
     int next =
         taken.getCardinality() == left.getCardinality() ? Expiry.Sweep.END : taken.last() + 1;
-    var expire = new Change.Expire(state.today(), coverage.daysOf(sweep.prefix()), total.present());
-    log.append(
-        BlockParts.sharing(host.config().sharding().groups(), expire),
-        new ChangeRequest(null, new ChangeRequest.Swept(sweep, next)).on(state.datedTerms()),
-        deadline);
+    return new Block(sweep, total.present(), total.pairs(), next);
   }
 
   /// A node with many replicas reads no more in all than one with a single replica.

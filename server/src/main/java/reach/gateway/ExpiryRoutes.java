@@ -1,5 +1,6 @@
 package reach.gateway;
 
+import reach.manifest.client.DiskRoom;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,7 @@ import reach.plan.SizeQuery;
 import reach.sketch.Sharding;
 
 /// Serves `/v1/expiry`: the rules by which pairs expire.
-record ExpiryRoutes(Backend backend, Sharding sharding) {
+record ExpiryRoutes(Backend backend, Sharding sharding, DiskRoom room) {
   static final Fields RULE =
       new Fields(Map.of("prefix", new Text(), "days", new Whole(0, ExpiryRule.MAX_DAYS)));
 
@@ -54,6 +55,11 @@ record ExpiryRoutes(Backend backend, Sharding sharding) {
 
   private boolean fit(RoaringBitmap segments, Deadline deadline) {
     SizeQuery.Total total = backend.queries().total(segments, deadline);
-    return new ChangeSize(total.present().getLongCardinality(), total.pairs(), sharding).fits();
+    var size = new ChangeSize(total.present().getLongCardinality(), total.pairs(), sharding);
+    boolean fits = size.fits() && room.has(size.segments(), size.pairs());
+    if (fits) {
+      room.take(size.segments(), size.pairs());
+    }
+    return fits;
   }
 }

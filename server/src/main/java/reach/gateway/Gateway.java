@@ -181,7 +181,7 @@ public final class Gateway implements AutoCloseable {
     var digests = new DigestRoutes(backend);
     router.add(GET, "/v1/digests", READ, queue, digests::show);
     router.add(POST, "/v1/digests", OPERATE, queue, digests::set);
-    var expiry = new ExpiryRoutes(backend, config.sharding());
+    var expiry = new ExpiryRoutes(backend, config.sharding(), large.room());
     router.add(GET, "/v1/expiry", OPERATE, queue, expiry::list);
     router.add(POST, "/v1/expiry", OPERATE, queue, expiry::set);
 

@@ -1,5 +1,6 @@
 package reach.gateway;
 
+import reach.manifest.client.DiskRoom;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.concurrent.Semaphore;
@@ -50,9 +51,9 @@ final class LargeChanges {
   }
 
   private Saved ifItFits(ChangeSize size, Supplier<Saved> save) {
-    room.require(size);
+    room.require(size.segments(), size.pairs());
     Saved saved = save.get();
-    room.take(size);
+    room.take(size.segments(), size.pairs());
     return saved;
   }
 

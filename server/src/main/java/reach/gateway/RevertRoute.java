@@ -107,7 +107,7 @@ final class RevertRoute {
         return new Saved(first, true);
       }
       Work work = measure(order, deadline);
-      large.room().require(work.size);
+      requireRoom(work, load, load.steps().madeAt(opening, deadline) > 0);
       exchange.reservation().growTo(requestBytes + RevertLoad.bytesFor(work.pages));
       if (work.pages.size() > 1) {
         exchange.moveTo(bulkWork);
@@ -117,11 +117,26 @@ final class RevertRoute {
         idempotency.turns().once(() -> load.fill(number, order.snapshot, work.pages));
         return commit(number, order, work, exchange, idempotency);
       } catch (Refusal refusal) {
-        if (refusal.reason() != Reason.CONFLICT
+abandonIfTooLarge(work, load);
+if (refusal.reason() != Reason.CONFLICT
             || load.steps().isOpen(number, exchange.deadline())) {
           throw refusal;
         }
       }
+    }
+  }
+
+  /// A staged pair is in the log and in one order of runs, so it takes two thirds of a change's room.
+  private void requireRoom(Work work, RevertLoad load, boolean isOpen) {
+    abandonIfTooLarge(work, load);
+    long staging = isOpen ? 0 : work.contents.rows() * 2 / 3;
+    large.room().require(work.size.segments(), work.size.pairs() + staging);
+  }
+
+  /// A load that was kept for a repeat would hold room that is lacking already.
+  private void abandonIfTooLarge(Work work, RevertLoad load) {
+    if (work.size.pairs() > large.room().mostPairs(work.size.segments(), work.size.pairs())) {
+      load.abandon();
     }
   }
 

@@ -67,7 +67,11 @@ final class GuardedStore {
     return store.households();
   }
 
-  long householdNumbers() {
+  long unwrittenBytes() {
+return store.unwrittenBytes();
+}
+
+long householdNumbers() {
     return store.householdNumbers();
   }
 

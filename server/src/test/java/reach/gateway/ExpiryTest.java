@@ -1,5 +1,6 @@
 package reach.gateway;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
@@ -192,6 +193,41 @@ class ExpiryTest extends WithGateway {
 
     assertThat(after(1)).containsOnly("web/a,old", "web/a,early");
     assertThat(after(1)).containsOnly("web/a,early");
+  }
+
+  @Test
+  void aSweepWaitsForRoomOnTheShardsDisksAndLetsOtherRulesPass() {
+    setRule("web/", 1);
+    setRule("x/", 1);
+    upload("", "web/a,old", "web/b,old");
+    assertThat(after(0)).hasSize(2);
+    server.segmentSize = 1_000;
+    leave(1_000);
+
+    assertThatThrownBy(() -> after(1)).hasMessageContaining("disks");
+    assertThat(pairs()).hasSize(2);
+    assertThat(read().sweeps()).extracting(Expiry.Sweep::prefix).containsExactly("web/");
+
+    leave(4_000);
+    server.sweeper.run();
+    assertThat(pairs()).hasSize(1);
+
+    leave(1_000_000);
+    assertThat(after(0)).isEmpty();
+  }
+
+  @Test
+  void aShorterRuleLeavesToItsSweepWhatTheDisksHaveNoRoomFor() {
+    setRule("web/", 3);
+    upload(day(-2), "web/a,old");
+    server.segmentSize = 1_000;
+    leave(1_000);
+
+    setRule("web/", 1);
+    assertThat(pairs()).hasSize(1);
+
+    leave(1_000_000);
+    assertThat(after(0)).isEmpty();
   }
 
   @Test

@@ -110,6 +110,33 @@ class RevertsTest extends WithStores {
   }
 
   @Test
+  void aRevertThatLosesItsRoomWhileItStagesLeavesNoOpenLoad() throws IOException {
+    add("a/1,x\n");
+    add("a/1,y\n");
+    beforePage(_ -> leave(0));
+
+    assertThat(problem(revert("k", TO_FIRST), 503)).contains("disks");
+    assertThat(server.changes()).endsWith(new Change.Abandon(3));
+
+    beforePage(_ -> {});
+    leave(1_000);
+    json(revert("k", TO_FIRST), 200);
+    assertThat(contents(stores)).containsOnlyKeys(Pair.of("a/1", "x"));
+  }
+
+  @Test
+  void aRevertNeedsRoomForItsLoadToo() {
+    add(IntStream.range(0, 300).mapToObj(id -> "a/1,h" + id + "\n").collect(joining()));
+    server.segmentSize = 0;
+
+    leave(1_200);
+    assertThat(problem(revert("k", TO_FIRST), 503)).contains("disks");
+
+    leave(1_600);
+    json(revert("k", TO_FIRST), 200);
+  }
+
+  @Test
   void anOvertakenRevertsTurnDoesNotAllowForFillingItsLoadAgain() {
     add("a/1,x\n");
     var filling = Duration.ofMillis(300);

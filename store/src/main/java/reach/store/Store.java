@@ -176,6 +176,11 @@ public interface Store extends AutoCloseable {
   /// The bytes that the store's files take.
   long diskBytes();
 
+  /// About how many more they will take once all that it has applied is in runs.
+  default long unwrittenBytes() {
+    return 0;
+  }
+
   @Override
   void close();
 
