@@ -423,11 +423,7 @@ class CapacityTest {
             claims,
             List.of(),
             List.of(),
-            false,
-            1,
-            null,
-            false,
-            new HeldHouseholds(limit, held),
+            false, 1L << 40, null, false, new HeldHouseholds(limit, held),
             List.of(),
             List.of(),
             flushable.get(node));
