@@ -411,7 +411,7 @@ public final class ManifestMachine implements StateMachine {
         if (from == timeline.timeMillis() && to > from) {
           tokensEndedMillis = tokensEnded;
           timeline =
-              timeline.tick(to, log.snapshot(), Objects.requireNonNullElse(pinSeconds, configured));
+              timeline.tick(to, log.snapshot(), pinSecondsNow(configured));
           log.advanceTime(to);
           requests.advanceTime(to);
         }
@@ -706,6 +706,13 @@ public final class ManifestMachine implements StateMachine {
 
   private Optional<String> clusterName() {
     return history().map(known -> layout.view().clusterName(known.id()));
+  }
+
+  /// No part of a backup can be pinned, so its changes need not fill the shards' disks.
+  private int pinSecondsNow(int configured) {
+    Restore restore = layout.view().restore();
+    boolean restoring = isRaised() && restore != null && !restore.whole();
+    return restoring ? 0 : Objects.requireNonNullElse(pinSeconds, configured);
   }
 
   private Restore restoreAt(long origin) {

@@ -95,6 +95,19 @@ class RestoreTest {
   }
 
   @Test
+  void aRestoreKeepsNoChangesForPinsUntilItIsWhole() {
+    apply(new Command.Found("a"));
+    apply(begin("a", 815));
+    long origin = view().restore().origin();
+    long part = commitPart(origin).number();
+    assertThat(apply(new Command.Tick(0, 1_000, 3_600)).progress().horizon()).isEqualTo(part);
+
+    apply(new Command.FinishRestore(origin));
+    commit(ChangeRequest.PLAIN);
+    assertThat(apply(new Command.Tick(1_000, 9_000, 3_600)).progress().horizon()).isEqualTo(part);
+  }
+
+  @Test
   void usersWaitForTheEndAndNoPartOfTheBackupComesAfterIt() {
     assertThat(commitPart(ORIGIN).refused()).isEqualTo(Reason.CONFLICT);
     apply(begin("a", 815));
