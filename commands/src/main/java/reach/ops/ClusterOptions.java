@@ -76,7 +76,7 @@ final class ClusterOptions {
         new Sharding(shardCount, requireNonNullElse(groups, Math.min(shardCount, usual))),
         https,
         requireNonNullElse(pinSeconds, PinPeriod.DEFAULT_SECONDS),
-pinSeconds != null && pinSeconds == PinPeriod.DEFAULT_SECONDS,
+        pinSeconds != null && pinSeconds == PinPeriod.DEFAULT_SECONDS,
         requireNonNullElse(deadSeconds, DEFAULT_DEAD_SECONDS),
         javaOptions,
         founders,

@@ -67,7 +67,8 @@ class ConfigureTest {
   }
 
   @Test
-  void filesOfAClusterWithNoChosenPinPeriodHaveNoFieldThatTheOlderReleaseLacks() throws IOException {
+  void filesOfAClusterWithNoChosenPinPeriodHaveNoFieldThatTheOlderReleaseLacks()
+      throws IOException {
     configure(HOSTS).succeeded();
 
     assertThat(node("a.example").resolve(NodeFile.NAME)).content().doesNotContain("chosen");

@@ -29,7 +29,9 @@ public record NodeConfig(
     boolean https,
     Path data,
     Path secrets,
-    Path members, int pinSeconds, boolean pinSecondsChosen,
+    Path members,
+    int pinSeconds,
+    boolean pinSecondsChosen,
     int deadSeconds) {
 
   public NodeConfig {
@@ -59,7 +61,9 @@ public record NodeConfig(
         https,
         data,
         secrets,
-        membersBeside(secrets), pinSeconds, false,
+        membersBeside(secrets),
+        pinSeconds,
+        false,
         deadSeconds);
   }
 

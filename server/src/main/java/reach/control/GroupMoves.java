@@ -266,7 +266,10 @@ final class GroupMoves {
 
   private boolean tryMove(int group, String from) {
     List<String> holders = layout.placement(group).holders();
-    Predicate<String> fits = node -> hasRoomForTables(node, group, from) && capacity.hasRoomToSpare(node, group, inHeapOf(node), from, keptBy(from));
+    Predicate<String> fits =
+        node ->
+            hasRoomForTables(node, group, from)
+                && capacity.hasRoomToSpare(node, group, inHeapOf(node), from, keptBy(from));
     Optional<Placement> better =
         bestTarget(group, from, fits)
             .filter(to -> !isOnProbation(to) && fitsWave(group, to.name()))

@@ -1,11 +1,10 @@
 package reach.expiry;
 
-import java.util.List;
-import java.util.Collections;
-import reach.manifest.client.DiskRoom;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.ChangeLimits;
@@ -17,6 +16,7 @@ import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Expiry;
 import reach.manifest.Restore;
+import reach.manifest.client.DiskRoom;
 import reach.manifest.client.ManifestClient;
 import reach.names.Dictionary;
 import reach.plan.SizeQuery;
@@ -43,8 +43,8 @@ public final class Sweeper implements Loop.Step {
   private static final int FEWEST_PAIRS_A_NODE = 60_000;
   private static final int MOST_PAIRS_A_NODE = 1_000_000;
 
-  /// A block takes no more of the disks' room than one part in this many. The rest after it is then too
-  /// short for another gateway to join in.
+  /// A block takes no more of the disks' room than one part in this many. The rest after it is then
+  /// too short for another gateway to join in.
   private static final int BLOCKS_IN_ROOM = 16;
 
   /// It rests this many times as long as a block took, so a busy cluster is left more time.
@@ -71,7 +71,7 @@ public final class Sweeper implements Loop.Step {
   private final Dictionary dictionary;
   private final Queries queries;
   private final Log log;
-private final DiskRoom room;
+  private final DiskRoom room;
 
   /// By prefix, how many segments the next block of a sweep is likely to take.
   private final Map<String, Integer> strides = new HashMap<>();
@@ -96,7 +96,7 @@ private final DiskRoom room;
     this.dictionary = dictionary;
     this.queries = queries;
     this.log = log;
-room = new DiskRoom(manifest, host.config().sharding().groups());
+    room = new DiskRoom(manifest, host.config().sharding().groups());
     standbyEnd = host.scheduler().after(Duration.ZERO);
     Gauge.builder("reach.expiry.lag.seconds", this::lagSeconds)
         .description("How long pairs that are due to expire have waited")
@@ -163,7 +163,7 @@ room = new DiskRoom(manifest, host.config().sharding().groups());
         new ChangeRequest(null, swept).on(state.datedTerms()),
         deadline);
     room.take(block.segments.getCardinality(), block.pairs);
-return block;
+    return block;
   }
 
   private Block nextBlock(Expiry.Sweep sweep, Coverage coverage, Deadline deadline) {

@@ -30,7 +30,7 @@ import reach.sketch.Sharding;
 import reach.wire.FormatLevel;
 
 /// Erases households, and tells when their pairs have left every disk.
-record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
+record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding, ChangeIds ids) {
   static final Fields ERASURE = new Fields(Map.of("households", new JsonBody.Ids(0)));
 
   /// The answer to a committed erasure waits this long for the shards' count.
@@ -57,11 +57,11 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
             ? verbatim(households, backend.manifest().digests(exchange.deadline()))
             : spellings(households, rules);
     List<Household> all = spellings.stream().flatMap(List::stream).distinct().toList();
+    ChangeRequest request = idempotency.request(new ChangeRequest.Erase());
+    room.admitErasure(request, households.size(), exchange.deadline());
     Saved saved =
         idempotency.append(
-            BlockParts.of(ErasureSlices.of(all, sharding)),
-            idempotency.request(new ChangeRequest.Erase()),
-            exchange.deadline());
+            BlockParts.of(ErasureSlices.of(all, sharding)), request, exchange.deadline());
     long snapshot = saved.snapshot();
     Deadline finding = exchange.deadline().atMost(FINDING_TIME);
     long agreed = idempotency.agreed(found(households, spellings, all, snapshot, finding));

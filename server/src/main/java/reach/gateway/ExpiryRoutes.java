@@ -1,6 +1,5 @@
 package reach.gateway;
 
-import reach.manifest.client.DiskRoom;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import reach.gateway.JsonBody.Whole;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.Kind;
+import reach.manifest.client.DiskRoom;
 import reach.plan.SizeQuery;
 import reach.sketch.Sharding;
 

@@ -132,14 +132,15 @@ public final class Gateway implements AutoCloseable {
     router.open("/openapi.json", () -> description);
 
     var cluster = new ClusterName(backend.history(), backend.manifest());
+    var large = new LargeChanges(backend, config.sharding());
+    var removals = new RemovalRoom(backend, config.sharding().groups(), large.room());
     router.add(
         POST,
         "/v1/batches",
         PRODUCE,
         queues.batches(),
-        new Ingest(config, backend, cluster, queues.heldBatches(), meters)::accept);
+        new Ingest(config, backend, cluster, queues.heldBatches(), removals, meters)::accept);
 
-    var large = new LargeChanges(backend, config.sharding());
     var loads = new LoadRoutes(backend, config.sharding(), large, ChangeIds.ofLoads(cluster));
     router.add(POST, "/v1/loads", PRODUCE, queues.control(), loads::open);
     router.add(GET, "/v1/loads/{id}", PRODUCE, queues.control(), loads::measure);
@@ -151,7 +152,8 @@ public final class Gateway implements AutoCloseable {
     router.add(POST, "/v1/reverts", OWN, queues.batches(), reverts::revert);
     var details = new DetailRoute(backend, config.sharding());
     router.add(POST, "/v1/details", PRODUCE, queues.batches(), details::describe);
-    var erasures = new ErasureRoutes(backend, config.sharding(), ChangeIds.ofErasures(cluster));
+    var erasures =
+        new ErasureRoutes(backend, removals, config.sharding(), ChangeIds.ofErasures(cluster));
     router.add(POST, "/v1/erasures", OPERATE, queues.batches(), erasures::erase);
     router.add(GET, "/v1/erasures/{id}", OPERATE, queues.control(), erasures::status);
 

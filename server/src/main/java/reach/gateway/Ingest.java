@@ -85,6 +85,7 @@ final class Ingest {
   private final SendWindow live;
   private final SendWindow bulk;
   private final AdmissionQueue heldBatches;
+  private final RemovalRoom removals;
   private final Sharding sharding;
   private final ChangeIds loads;
   private final LoadPrefixes loadPrefixes;
@@ -107,7 +108,9 @@ final class Ingest {
       Backend backend,
       ClusterName cluster,
       AdmissionQueue heldBatches,
+      RemovalRoom removals,
       MeterRegistry meters) {
+    this.removals = removals;
     this.backend = backend;
     this.cluster = cluster;
     this.heldBatches = heldBatches;
@@ -209,6 +212,7 @@ final class Ingest {
   private Reply save(
       Sliced batch, SendWindow.Permit permit, Idempotency idempotency, Deadline deadline) {
     try {
+      removals.admitBatch(batch.request(), batch.rows(), deadline);
       Supplier<Reply> attempt = () -> saveDated(batch, permit, idempotency, deadline);
       return backend.dating().expiry().onCurrentTerms(attempt, deadline);
     } catch (Refusal refusal) {

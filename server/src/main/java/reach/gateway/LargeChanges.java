@@ -1,6 +1,5 @@
 package reach.gateway;
 
-import reach.manifest.client.DiskRoom;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.concurrent.Semaphore;
@@ -10,6 +9,7 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.log.Saved;
+import reach.manifest.client.DiskRoom;
 import reach.sketch.Sharding;
 
 /// Has a gateway's large commits and deletions take turns, each after the shards have applied the

@@ -117,8 +117,8 @@ final class RevertRoute {
         idempotency.turns().once(() -> load.fill(number, order.snapshot, work.pages));
         return commit(number, order, work, exchange, idempotency);
       } catch (Refusal refusal) {
-abandonIfTooLarge(work, load);
-if (refusal.reason() != Reason.CONFLICT
+        abandonIfTooLarge(work, load);
+        if (refusal.reason() != Reason.CONFLICT
             || load.steps().isOpen(number, exchange.deadline())) {
           throw refusal;
         }
@@ -126,7 +126,8 @@ if (refusal.reason() != Reason.CONFLICT
     }
   }
 
-  /// A staged pair is in the log and in one order of runs, so it takes two thirds of a change's room.
+  /// A staged pair is in the log and in one order of runs, so it takes two thirds of a change's
+  /// room.
   private void requireRoom(Work work, RevertLoad load, boolean isOpen) {
     abandonIfTooLarge(work, load);
     long staging = isOpen ? 0 : work.contents.rows() * 2 / 3;

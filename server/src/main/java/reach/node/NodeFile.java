@@ -1,8 +1,8 @@
 package reach.node;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static reach.base.Checks.require;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +26,8 @@ public record NodeFile(
     String data,
     String secrets,
     String members,
-    int pinSeconds, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pinSecondsChosen,
+    int pinSeconds,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pinSecondsChosen,
     int deadSeconds) {
   public static final int VERSION = 1;
   public static final String NAME = "node.json";
@@ -73,7 +74,8 @@ public record NodeFile(
         home.resolve(file.data),
         home.resolve(file.secrets),
         home.resolve(file.members),
-        file.pinSeconds, file.pinSecondsChosen,
+        file.pinSeconds,
+        file.pinSecondsChosen,
         file.deadSeconds);
   }
 

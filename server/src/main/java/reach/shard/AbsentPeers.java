@@ -38,7 +38,8 @@ final class AbsentPeers {
     for (Member peer : peers) {
       var ping = ping(peer);
       try {
-        var _ = host.scheduler().get(ping, host.scheduler().after(Timing.BRIEF_TIMEOUT), peer.name());
+        var _ =
+            host.scheduler().get(ping, host.scheduler().after(Timing.BRIEF_TIMEOUT), peer.name());
       } catch (Refusal _) {
         Duration patience = Duration.ofSeconds(host.config().deadSeconds());
         absences.putIfAbsent(peer, new Absence(host.scheduler().after(patience), ping));
@@ -50,7 +51,8 @@ final class AbsentPeers {
   void dropReturned() {
     absences.values().removeIf(absence -> absence.ping.state() == Future.State.SUCCESS);
     absences.replaceAll(
-        (peer, last) -> last.ping.isCompletedExceptionally() ? new Absence(last.dead, ping(peer)) : last);
+        (peer, last) ->
+            last.ping.isCompletedExceptionally() ? new Absence(last.dead, ping(peer)) : last);
   }
 
   private CompletableFuture<byte[]> ping(Member peer) {

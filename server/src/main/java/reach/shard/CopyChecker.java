@@ -1,8 +1,7 @@
 package reach.shard;
 
-import reach.manifest.client.Administration;
-import static java.util.function.Predicate.not;
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.cluster.Member;
+import reach.manifest.client.Administration;
 import reach.runtime.Host;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
@@ -49,7 +49,7 @@ final class CopyChecker {
   private final ShardContext node;
   private final Host host;
   private final Replicas replicas;
-private final AbsentPeers absent;
+  private final AbsentPeers absent;
   private final Map<Pairing, Comparison> comparisons = new ConcurrentHashMap<>();
 
   /// How many steps in a row each has had refused.
@@ -65,7 +65,7 @@ private final AbsentPeers absent;
     this.node = node;
     this.replicas = replicas;
     host = node.host();
-absent = new AbsentPeers(host);
+    absent = new AbsentPeers(host);
   }
 
   void serve() {
@@ -112,7 +112,7 @@ absent = new AbsentPeers(host);
       refused.remove(next);
     } catch (Refusal refusal) {
       absent.addSilent(next.peers);
-refused.merge(next, 1, Integer::sum);
+      refused.merge(next, 1, Integer::sum);
       // It may be down or behind, or still run 0.7.0.
       LOG.debug("No comparison yet: {}", refusal.detail());
       return Timing.CHECK_PERIOD.dividedBy(open.size());

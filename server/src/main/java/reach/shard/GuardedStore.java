@@ -68,10 +68,10 @@ final class GuardedStore {
   }
 
   long unwrittenBytes() {
-return store.unwrittenBytes();
-}
+    return store.unwrittenBytes();
+  }
 
-long householdNumbers() {
+  long householdNumbers() {
     return store.householdNumbers();
   }
 

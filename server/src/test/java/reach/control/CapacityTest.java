@@ -423,7 +423,11 @@ class CapacityTest {
             claims,
             List.of(),
             List.of(),
-            false, 1L << 40, null, false, new HeldHouseholds(limit, held),
+            false,
+            1L << 40,
+            null,
+            false,
+            new HeldHouseholds(limit, held),
             List.of(),
             List.of(),
             flushable.get(node));

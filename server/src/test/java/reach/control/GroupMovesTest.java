@@ -1,7 +1,6 @@
 package reach.control;
 
 import static java.util.stream.Collectors.toMap;
-import reach.shard.HeldHouseholds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -19,6 +18,7 @@ import reach.manifest.Placement;
 import reach.manifest.Progress;
 import reach.manifest.View;
 import reach.manifest.machine.ManifestMachine;
+import reach.shard.HeldHouseholds;
 import reach.shard.ShardReport;
 
 /// 72 groups on n0, n1 and n2, and none on n3.

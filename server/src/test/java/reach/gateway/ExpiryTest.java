@@ -1,8 +1,8 @@
 package reach.gateway;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 

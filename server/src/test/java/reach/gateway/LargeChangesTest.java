@@ -2,7 +2,9 @@ package reach.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
+import static reach.gateway.TestGateway.problem;
 
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +100,37 @@ class LargeChangesTest extends WithGateway {
     leave(4_000);
     json(delete("a"), 200);
     json(delete("b"), 429);
+  }
+
+  @Test
+  void aBatchOfRemovalsNeedsRoomUnlessItIsSavedAlready() {
+    leave(0);
+    assertThat(problem(remove("k"), 503)).contains("disks");
+
+    leave(1_000);
+    String first = json(remove("k"), 200).toString();
+
+    leave(0);
+    assertThat(json(remove("k"), 200)).hasToString(first);
+  }
+
+  @Test
+  void anErasureNeedsRoomForItsShareOfThePairs() {
+    json(server.upload("segment,household\na,1\n"), 200);
+    server.segmentSize = 3_000;
+    leave(2_000, 2);
+
+    String both = "{\"households\":[\"1\",\"2\"]}";
+    assertThat(problem(server.post("/v1/erasures", both), 503)).contains("disks");
+    json(server.post("/v1/erasures", "{\"households\":[\"1\"]}"), 200);
+  }
+
+  private HttpResponse<String> remove(String key) {
+    return server.send(
+        server
+            .request("/v1/batches")
+            .header("Idempotency-Key", key)
+            .POST(BodyPublishers.ofString("segment,household,op\na,1,remove\n")));
   }
 
   private HttpResponse<String> delete(String segment) {

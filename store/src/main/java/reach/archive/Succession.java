@@ -1,9 +1,9 @@
 package reach.archive;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import reach.base.Reason;
 import reach.base.Refusal;
 

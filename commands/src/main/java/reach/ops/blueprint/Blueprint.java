@@ -1,19 +1,19 @@
 package reach.ops.blueprint;
 
-import reach.node.SettingsFile;
-import reach.node.NodeFile;
-import java.nio.file.Path;
-import java.io.IOException;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static reach.base.Checks.require;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.bouncycastle.util.IPAddress;
 import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.node.NodeFile;
+import reach.node.SettingsFile;
 import reach.sketch.Sharding;
 
 /// `blueprint.json`: all that is needed to make the folder of any node, now or later.
@@ -27,7 +27,8 @@ public record Blueprint(
     boolean local,
     Sharding sharding,
     boolean https,
-    int pinSeconds, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pinSecondsChosen,
+    int pinSeconds,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pinSecondsChosen,
     int deadSeconds,
     List<String> javaOptions,
     List<Member> founders,
@@ -61,7 +62,9 @@ public record Blueprint(
         clusterId,
         local,
         sharding,
-        https, pinSeconds, pinSecondsChosen,
+        https,
+        pinSeconds,
+        pinSecondsChosen,
         deadSeconds,
         javaOptions,
         founders,

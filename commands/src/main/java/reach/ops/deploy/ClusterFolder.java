@@ -227,7 +227,8 @@ public final class ClusterFolder {
             DATA,
             SECRETS,
             MEMBERS,
-            blueprint.pinSeconds(), blueprint.pinSecondsChosen(),
+            blueprint.pinSeconds(),
+            blueprint.pinSecondsChosen(),
             blueprint.deadSeconds());
     try {
       Path folder = OwnFiles.createFolder(node(member));

@@ -21,7 +21,6 @@ import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.io.OwnFiles;
-import reach.node.SettingsFile;
 import reach.ops.blueprint.Blueprint;
 
 /// The one folder that all the pods of a cluster in Kubernetes read. It has no folders inside, so
@@ -104,8 +103,7 @@ public record PodFolder(Path dir) {
   ///
   /// @param volumes where the pod's own `data` and `members` are mounted
   public NodeConfig configOf(String pod, Path volumes, String bind) throws IOException {
-    Blueprint blueprint =
-        Blueprint.read(dir.resolve(BLUEPRINT));
+    Blueprint blueprint = Blueprint.read(dir.resolve(BLUEPRINT));
     Optional<Member> self =
         blueprint.members().stream().filter(member -> Pod.of(member).name.equals(pod)).findAny();
     require(
@@ -125,7 +123,8 @@ public record PodFolder(Path dir) {
         data,
         dir.toAbsolutePath(),
         NodeConfig.membersBeside(data),
-        blueprint.pinSeconds(), blueprint.pinSecondsChosen(),
+        blueprint.pinSeconds(),
+        blueprint.pinSecondsChosen(),
         blueprint.deadSeconds());
   }
 }

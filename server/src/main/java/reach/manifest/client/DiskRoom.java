@@ -9,8 +9,7 @@ import reach.base.Refusal;
 import reach.base.Words;
 import reach.manifest.Bulletin;
 
-
-/// Holds back a commit, revert, deletion or expiry that the shards' disks may have no room for. Its
+/// Holds back a commit, revert, removal or expiry that the shards' disks may have no room for. Its
 /// changes are kept for pins, so even a deletion first takes room, and replicas that run out stop.
 public final class DiskRoom {
   /// In the change log and in both orders of runs, for sparse data.
@@ -30,18 +29,20 @@ public final class DiskRoom {
   private final ManifestClient manifest;
   private final int groups;
   private final Deque<Taken> lately = new ArrayDeque<>();
+  private long takenBytes;
 
   public DiskRoom(ManifestClient manifest, int groups) {
     this.manifest = manifest;
     this.groups = groups;
   }
 
-  /// Refuses a change of up to so many pairs, in so many segments, unless the disks [have][#has] room.
+  /// Refuses a change of up to so many pairs, in so many segments, unless the disks [have][#has]
+  /// room.
   public void require(long segments, long pairs) {
     if (pairs > mostPairs(segments, pairs)) {
       throw new Refusal(
           Reason.UNAVAILABLE,
-          "this may need room for %s changes of pairs, and the shards' disks have room for %s changes, which are kept for the pin period. Change fewer segments at a time, remove pairs in batches, shorten the pin period, or add disk or shard nodes."
+          "this may need room for %s changes of pairs, and the shards' disks have room for %s changes, which are kept for the pin period. Change fewer segments, pairs or households at a time, wait for or shorten the pin period, or add disk or shard nodes."
               .formatted(Words.grouped(pairs), Words.grouped(mostPairs(segments, pairs))));
     }
     if (!has(segments, pairs)) {
@@ -52,14 +53,22 @@ public final class DiskRoom {
 
   /// Whether a change fits beside those that were [taken][#take] lately.
   public synchronized boolean has(long segments, long pairs) {
-    lately.removeIf(taken -> taken.reported.passed());
-    long taken = lately.stream().mapToLong(Taken::replicaBytes).sum();
-    return replicaBytes(segments, pairs) <= Math.max(0, reportedBytes() - taken);
+    while (!lately.isEmpty() && lately.element().reported.passed()) {
+      takenBytes -= lately.remove().replicaBytes;
+    }
+    return replicaBytes(segments, pairs) <= Math.max(0, reportedBytes() - takenBytes);
   }
 
   /// Notes a change that has been saved, or is about to be.
   public synchronized void take(long segments, long pairs) {
     lately.add(new Taken(replicaBytes(segments, pairs), Deadline.after(UNREPORTED)));
+    takenBytes += lately.getLast().replicaBytes;
+  }
+
+  /// Requires room and takes it, for changes that do not take turns.
+  public synchronized void reserve(long segments, long pairs) {
+    require(segments, pairs);
+    take(segments, pairs);
   }
 
   /// How long to rest after each of a series of such changes, so that those which are not yet

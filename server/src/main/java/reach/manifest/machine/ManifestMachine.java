@@ -410,8 +410,7 @@ public final class ManifestMachine implements StateMachine {
       case Command.Tick(long from, long to, int configured, var tokensEnded) -> {
         if (from == timeline.timeMillis() && to > from) {
           tokensEndedMillis = tokensEnded;
-          timeline =
-              timeline.tick(to, log.snapshot(), pinSecondsNow(configured));
+          timeline = timeline.tick(to, log.snapshot(), pinSecondsNow(configured));
           log.advanceTime(to);
           requests.advanceTime(to);
         }

@@ -1,9 +1,5 @@
 package reach.store.engine;
 
-import reach.base.Refusal;
-import reach.wire.FormatLevel;
-import reach.wire.Checksum;
-import java.nio.file.NoSuchFileException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.store.StoreContract.checkReader;
 import static reach.store.StoreContract.checkSteps;
@@ -11,12 +7,14 @@ import static reach.store.StoreContract.checkSteps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import reach.base.Refusal;
 import reach.io.SafeFiles;
 import reach.store.PairModel;
 import reach.store.Scenario;
@@ -29,6 +27,8 @@ import reach.store.engine.state.Limits;
 import reach.store.engine.state.Views;
 import reach.store.file.Disk;
 import reach.store.table.Tables;
+import reach.wire.Checksum;
+import reach.wire.FormatLevel;
 
 /// A crash at every write step of a seeded history of additions, removals, loads, deletions and
 /// erasures. Whatever is left must open at a flushed snapshot or later, and applying the rest must
@@ -139,7 +139,7 @@ class CrashTest {
     try {
       disk.crashInto(image, () -> kind == 0 || (kind == 1 && random.nextBoolean()));
       loseTheIndexIfItHasASpare(image);
-int begun = isUnfinished(image) ? 1 : 0;
+      int begun = isUnfinished(image) ? 1 : 0;
       unfinished += begun;
       try (Store store = Stores.open(image, limits, random.nextLong())) {
         assertThat(store.applied()).isGreaterThanOrEqualTo(promised).isEqualTo(store.flushed());
@@ -152,7 +152,10 @@ int begun = isUnfinished(image) ? 1 : 0;
         store.verify();
         assertThat(SimulatedDisk.filesIn(image).stream().mapToLong(f -> f.toFile().length()).sum())
             .as("no file is left over")
-            .isEqualTo(store.diskBytes() + image.resolve("index").toFile().length() + image.resolve("index.spare").toFile().length());
+            .isEqualTo(
+                store.diskBytes()
+                    + image.resolve("index").toFile().length()
+                    + image.resolve("index.spare").toFile().length());
       }
       SafeFiles.deleteTree(image);
     } catch (IOException e) {

@@ -1,13 +1,12 @@
 package reach.store.engine.mend;
 
-import reach.base.Refusal;
-import reach.store.engine.write.SpareIndex;
-import java.nio.file.Path;
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Optional;
+import reach.base.Refusal;
 import reach.store.engine.Recovery;
 import reach.store.engine.state.Folder;
 import reach.store.engine.state.Index;

@@ -1,11 +1,9 @@
 package reach.store.engine.mend;
 
-import reach.store.engine.write.SpareIndex;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +36,7 @@ import reach.store.engine.state.IndexFormat;
 import reach.store.engine.state.Limits;
 import reach.store.engine.write.GenerationCutter;
 import reach.store.engine.write.NewFiles;
+import reach.store.engine.write.SpareIndex;
 import reach.store.file.FramePatcher;
 import reach.store.file.Reservation;
 import reach.store.file.StoreFile;
@@ -584,7 +583,7 @@ public final class Mender {
 
   /// Opening the store deletes the files that are no longer named.
   private void commit(Index next, NewFiles files) throws IOException {
-new SpareIndex(folder).delete();
+    new SpareIndex(folder).delete();
     folder.disk().syncFolder(folder.path());
     var _ = files.handOver();
     folder.disk().replace(folder.indexFile(), IndexFormat.write(next, folder.identity()));

@@ -1,8 +1,5 @@
 package reach.store.engine.mend;
 
-import reach.store.run.DamagedScan;
-import reach.store.tree.Holes;
-import reach.store.tree.Tree;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
@@ -16,10 +13,13 @@ import reach.store.engine.state.Index;
 import reach.store.log.LogFormat;
 import reach.store.record.RecordSource;
 import reach.store.record.Records;
+import reach.store.run.DamagedScan;
 import reach.store.run.Run;
 import reach.store.table.SizeTable;
 import reach.store.table.Tables;
+import reach.store.tree.Holes;
 import reach.store.tree.Remains;
+import reach.store.tree.Tree;
 import reach.store.tree.TreeName;
 
 /// What a store's runs and logs tell of its saved tables. Damaged runs make it wrong.

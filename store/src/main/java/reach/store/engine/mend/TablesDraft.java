@@ -1,6 +1,5 @@
 package reach.store.engine.mend;
 
-import java.util.stream.Stream;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 import static reach.store.HouseholdNumbers.BUCKETS;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.store.Donors;
@@ -65,8 +65,8 @@ final class TablesDraft {
     TablesFormat.Listing earlier = TablesFormat.listingOf(before);
     return IntStream.iterate(0, copy -> copy == 0 || copy < given.size(), copy -> copy + 1)
         .boxed()
-.flatMap(copy -> Stream.of(new Source(copy, false), new Source(copy, true)))
-.map(source -> draft(frame.content(), earlier, source))
+        .flatMap(copy -> Stream.of(new Source(copy, false), new Source(copy, true)))
+        .map(source -> draft(frame.content(), earlier, source))
         .flatMap(draft -> Splices.of(frame.content(), draft))
         .filter(guess -> Checksum.of(guess) == frame.checksum())
         .findFirst();
@@ -105,7 +105,11 @@ final class TablesDraft {
     boolean followed =
         seen.filter(Glimpse::countsAgree).isPresent()
             || TablesFormat.pageAt(damaged, at).isPresent();
-    List<Household> saved = theirs.stream().limit(source.ahead ? counts.numbersSeenIn(bucket) : theirs.size()).takeWhile(not(counts::isNumberedLater)).toList();
+    List<Household> saved =
+        theirs.stream()
+            .limit(source.ahead ? counts.numbersSeenIn(bucket) : theirs.size())
+            .takeWhile(not(counts::isNumberedLater))
+            .toList();
     return saved.isEmpty() || (followed && !counts.hasPairsIn(bucket))
         ? Optional.empty()
         : Optional.of(new Bucket(bucket, new BitSet(), Households.of(saved)));

@@ -46,13 +46,13 @@ public final class Committer {
   private final Set<Path> closedCheckpoints = ConcurrentHashMap.newKeySet();
 
   private volatile long cleanThrough;
- private volatile boolean hasSpare;
+  private volatile boolean hasSpare;
 
   public Committer(Folder folder, Views views) {
     this.folder = folder;
     this.views = views;
     headroom = new Headroom(folder);
- spare = new SpareIndex(folder);
+    spare = new SpareIndex(folder);
     cleanThrough = views.index().cleanThrough();
   }
 
@@ -98,8 +98,8 @@ public final class Committer {
       boolean _ =
           exclusively(
               _ -> {
-requireOpen();
-spare.delete();
+                requireOpen();
+                spare.delete();
                 writeSpare();
                 return true;
               });

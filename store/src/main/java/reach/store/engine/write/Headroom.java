@@ -1,9 +1,7 @@
 package reach.store.engine.write;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import reach.store.engine.state.Folder;
-import reach.store.file.Disk;
 
 /// The room that a store needs in order to give room back. No file goes before a new index is
 /// written, and no change log before the tables are saved.

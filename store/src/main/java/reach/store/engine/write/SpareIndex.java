@@ -6,8 +6,8 @@ import reach.store.engine.state.Folder;
 import reach.store.file.Disk;
 import reach.wire.FormatLevel;
 
-/// A second copy of the index, which no other replica could give. It also holds the room of the next
-/// index, against other programs too.
+/// A second copy of the index, which no other replica could give. It also holds the room of the
+/// next index, against other programs too.
 ///
 /// It is deleted before the index is replaced, and written afterwards. So it needs no sync: if it
 /// passes its checksum, it has the last commit that was reported.

@@ -69,8 +69,9 @@ public record ClosedCopy(Path dir, Limits limits) {
   /// Gives up no pin.
   boolean mend(ClosedCopy... others) throws IOException {
     // A second round must not give a file the name of one that the first has kept.
-var salts = new Random(-SimulatedDisk.filesIn(dir).size());
-var environment = new Environment(new SimulatedDisk(dir), salts::nextLong, () -> 0, () -> limits);
+    var salts = new Random(-SimulatedDisk.filesIn(dir).size());
+    var environment =
+        new Environment(new SimulatedDisk(dir), salts::nextLong, () -> 0, () -> limits);
     return Mender.mend(
         new Folder(dir, Stores.IDENTITY, environment),
         new DonorFolders(Stream.of(others).map(ClosedCopy::dir).toList(), false));

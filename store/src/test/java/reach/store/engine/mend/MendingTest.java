@@ -1,8 +1,6 @@
 package reach.store.engine.mend;
 
-import reach.wire.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.store.StoreContract.checkReader;
 import static reach.store.StoreContract.checkSteps;
@@ -26,7 +24,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.sketch.Household;
 import reach.store.PairModel;
@@ -47,6 +44,7 @@ import reach.store.file.Frames;
 import reach.store.file.StoreFile;
 import reach.store.run.Run;
 import reach.store.tree.TreeName;
+import reach.wire.FormatLevel;
 
 /// Two copies of a group, whose files are cut at other snapshots.
 class MendingTest {

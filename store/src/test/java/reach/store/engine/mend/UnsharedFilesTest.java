@@ -175,10 +175,10 @@ class UnsharedFilesTest {
 
     assertThat(first.mend(second)).isTrue();
     try (LsmStore store = first.open(3)) {
-store.apply(List.of(log.getLast()));
-store.flush();
-}
-assertCommitsTheLoad(first);
+      store.apply(List.of(log.getLast()));
+      store.flush();
+    }
+    assertCommitsTheLoad(first);
   }
 
   @Test

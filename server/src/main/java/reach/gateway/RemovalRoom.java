@@ -1,0 +1,64 @@
+package reach.gateway;
+
+import java.time.Duration;
+import org.roaringbitmap.RoaringBitmap;
+import reach.base.Deadline;
+import reach.base.Refusal;
+import reach.manifest.Bulletin;
+import reach.manifest.ChangeRequest;
+import reach.manifest.client.DiskRoom;
+
+/// Judges batches that remove pairs, and erasures, by the [DiskRoom]. They go on when adds have
+/// stopped, and so could take the last of the disks.
+final class RemovalRoom {
+  /// An erasure is not measured while there is room for this many pairs of each of its households.
+  private static final long AMPLE_DEGREE = 100_000;
+
+  /// Shards that are away must not hold an erasure up.
+  private static final Duration MEASURING_TIME = Duration.ofSeconds(2);
+
+  private final Backend backend;
+  private final int groups;
+  private final DiskRoom room;
+
+  RemovalRoom(Backend backend, int groups, DiskRoom room) {
+    this.backend = backend;
+    this.groups = groups;
+    this.room = room;
+  }
+
+  void admitBatch(ChangeRequest request, int rows, Deadline deadline) {
+    if (request.kinds() != null && request.kinds().contains(ChangeRequest.Kind.REMOVES)) {
+      admit(request, rows, deadline);
+    }
+  }
+
+  void admitErasure(ChangeRequest request, int households, Deadline deadline) {
+    if (households * AMPLE_DEGREE > room.mostPairs()) {
+      admit(request, likelyPairsOf(households, deadline.atMost(MEASURING_TIME)), deadline);
+    }
+  }
+
+  private long likelyPairsOf(int households, Deadline deadline) {
+    long all = groups * backend.manifest().room().map(Bulletin.Room::largestGroup).orElse(0L);
+    var segments = RoaringBitmap.bitmapOfRange(0, backend.dictionary().names().size());
+    try {
+      double share = (double) households / Math.max(households, all);
+      return (long) (share * backend.queries().total(segments, deadline).pairs());
+    } catch (Refusal _) {
+      return 0;
+    }
+  }
+
+  /// A request that is saved already needs no room. Each pair may be in a segment of its own.
+  private void admit(ChangeRequest request, long pairs, Deadline deadline) {
+    if (room.has(pairs, pairs) || !isSaved(request, deadline)) {
+      room.reserve(pairs, pairs);
+    }
+  }
+
+  private boolean isSaved(ChangeRequest request, Deadline deadline) {
+    return request.key() != null
+        && backend.manifest().judge(request, deadline).verdicts().getFirst().firstSnapshot() > 0;
+  }
+}
