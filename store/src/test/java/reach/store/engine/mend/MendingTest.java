@@ -299,7 +299,7 @@ class MendingTest {
     FormatLevel.learn(FormatLevel.SECOND);
     Path index = dir.resolve(IndexFormat.FILE);
     for (int round = 1; round <= 3; round++) {
-      long horizon = round * model.snapshots() / 3;
+      int horizon = round * model.snapshots() / 3;
       expireThrough(horizon);
       byte[] sound = Files.readAllBytes(index);
       switch (round) {
