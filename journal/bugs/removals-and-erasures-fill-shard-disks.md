@@ -7,6 +7,7 @@
 **Cause.** Both go on when adds have stopped, and neither asked `DiskRoom`. A replica that has run out cannot write its waiting memtables, and until then it can delete no log.
 
 **Fix.** `RemovalRoom` judges a batch by its rows, and an erasure by its households' share of all pairs. An erasure is not measured while there is ample room, nor held up if the shards do not answer in 2 s.
+On real nodes both cases now get 503 in time, and plans go on. A twentieth of the removals, and an erasure of 2,000, are taken as before.
 
 **What is left.** Households with far more pairs than the mean pass the check.
 
