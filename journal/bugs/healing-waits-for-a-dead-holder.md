@@ -13,4 +13,4 @@
 **Cost.** Two copies with no evidence keep the pairs that last longest, where the third might have outvoted those. They then expire up to one period late.
 
 **Tests.** `DifferingCopiesTest.twoCopiesThatDifferWaitForTheThirdOnlyUntilItIsDead`.
-The same reading doubted that copies which refute each other end as one. They do: `ComparisonTest.copiesThatAreEachRefutedInAnotherSegmentEndAsOne` needed no fix.
+The same reading doubted that copies which refute each other end as one. [They did not always](hidden-days-and-a-few-lost-outvote-a-sound-copy.md).

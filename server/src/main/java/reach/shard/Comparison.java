@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,12 +44,20 @@ final class Comparison {
   private final Deque<Integer> ends = new ArrayDeque<>();
 
   private volatile int compared = -1;
+  private boolean differedBefore;
 
   Comparison(int group, long stepPairs, List<Function<Range, DayDigest>> others) {
     this.group = group;
     this.stepPairs = stepPairs;
     this.others = others;
     sums = Collections.nCopies(others.size() + 1, DayDigest.EMPTY);
+  }
+
+  /// A new one of the same copies.
+  Comparison again() {
+    var next = new Comparison(group, stepPairs, others);
+    next.differedBefore = differs();
+    return next;
   }
 
   /// One that fails can be repeated.
@@ -63,18 +72,20 @@ final class Comparison {
     List<DayDigest> given = new ArrayList<>();
     others.forEach(other -> given.add(other.apply(range)));
     given.add(range.digestIn(store));
-    List<Integer> suspects =
-        unrefuted()
-            .filter(i -> given.stream().anyMatch(other -> other.refutes(given.get(i))))
-            .toList();
-    if (!suspects.isEmpty() && first < last) {
+    if (first < last && !suspects(given, DayDigest::mayRefute).isEmpty()) {
       ends.push(middleOf(first, last));
       return;
     }
-    refuted.addAll(suspects);
+    refuted.addAll(suspects(given, DayDigest::refutes));
     ends.poll();
     sums = IntStream.range(0, given.size()).mapToObj(i -> sums.get(i).plus(given.get(i))).toList();
     compared = range.last;
+  }
+
+  private List<Integer> suspects(List<DayDigest> given, BiPredicate<DayDigest, DayDigest> accuses) {
+    return unrefuted()
+        .filter(i -> given.stream().anyMatch(other -> accuses.test(other, given.get(i))))
+        .toList();
   }
 
   /// The last range goes far beyond any segment, so it is cut much earlier.
@@ -90,8 +101,11 @@ final class Comparison {
     return compared == Integer.MAX_VALUE;
   }
 
-  /// In what has been compared so far.
+  /// In what has been compared so far, or until it is done, in the comparison before it.
   boolean differs() {
+    if (differedBefore && !isDone()) {
+      return true;
+    }
     List<DayDigest> all = sums;
     return all.stream().anyMatch(all.getLast()::differsFrom);
   }

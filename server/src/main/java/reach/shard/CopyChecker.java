@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
+import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.manifest.client.Administration;
@@ -43,6 +45,9 @@ final class CopyChecker {
 
   /// A peer that refuses so often is down or on 0.7.0, and `status` does not wait for it.
   private static final int MOST_REFUSALS = 3;
+
+  /// These come from a peer that can compare, once it is less busy or this replica has caught up.
+  private static final Set<Reason> PASSING = Set.of(Reason.OVERLOADED, Reason.SNAPSHOT_EXPIRED);
 
   private record Pairing(Replica replica, List<Member> peers) {}
 
@@ -109,10 +114,15 @@ final class CopyChecker {
     long startNanos = host.scheduler().clock().nanos();
     try {
       next.replica.store().run(comparison::step);
-      refused.remove(next);
+      // The other groups of these peers may wait long for their turns.
+      refused.keySet().removeIf(each -> next.peers.containsAll(each.peers));
     } catch (Refusal refusal) {
       absent.addSilent(next.peers);
-      refused.merge(next, 1, Integer::sum);
+      if (PASSING.contains(refusal.reason())) {
+        refused.remove(next);
+      } else {
+        refused.merge(next, 1, Integer::sum);
+      }
       // It may be down or behind, or still run 0.7.0.
       LOG.debug("No comparison yet: {}", refusal.detail());
       return Timing.CHECK_PERIOD.dividedBy(open.size());
@@ -124,7 +134,7 @@ final class CopyChecker {
       next.replica.store().markUnusable("its pairs or days differ from those on " + peer.name());
     } else if (comparison.isDone() && comparison.differs()) {
       // The peer may not know yet. So it is compared until it has been rebuilt.
-      comparisons.remove(next);
+      comparisons.put(next, comparison.again());
       return Timing.CHECK_PERIOD.dividedBy(open.size());
     }
     long tookNanos = host.scheduler().clock().nanos() - startNanos;

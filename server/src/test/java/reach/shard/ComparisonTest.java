@@ -1,10 +1,14 @@
 package reach.shard;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +35,8 @@ class ComparisonTest {
   private static final long LOAD = 1;
   private static final int[] SEGMENTS = {0, 1, 40_000, 900_000};
   private static final RoaringBitmap REVERTED = RoaringBitmap.bitmapOf(40_000);
+
+  private interface Peer extends Function<Comparison.Range, DayDigest> {}
 
   @TempDir Path dir;
 
@@ -94,7 +100,7 @@ class ComparisonTest {
   }
 
   @Test
-  void copiesThatAreEachRefutedInAnotherSegmentEndAsOne() throws IOException {
+  void aRefutedCopyGivesWayToOneThatDroppedADayElsewhere() throws IOException {
     try (Store first = reverted("first");
         Store second = reverted("second")) {
       var other = RoaringBitmap.bitmapOf(REVERTED.first() + 1);
@@ -167,8 +173,126 @@ class ComparisonTest {
     }
   }
 
+  @Test
+  void twoCopiesThatHideManyDaysAndLostAFewDoNotOutvoteASoundOne() throws IOException {
+    try (Store sound = swept("sound", 10, false);
+        Store harmed = swept("harmed", 10, true)) {
+      assertKeptBy(sound, hiding(harmed), hiding(harmed));
+      assertKeptBy(sound, hiding(harmed), asking(sound));
+    }
+  }
+
+  @Test
+  void aFewHiddenDaysDoNotLetACopyWithManyOverduePairsWin() throws IOException {
+    try (Store whole = swept("whole", 1_000, false);
+        Store harmed = swept("harmed", 1_000, true)) {
+      assertThat(sounderThan(harmed, hiding(whole), hiding(whole))).isPresent();
+    }
+  }
+
+  @Test
+  void aFewHiddenDaysDoNotLetACopyThatLacksManyPairsWin() throws IOException {
+    try (Store whole = swept("whole", 1_000, true);
+        Store harmed = swept("harmed", 1_000, false)) {
+      assertThat(sounderThan(harmed, hiding(whole), hiding(whole))).isPresent();
+    }
+  }
+
+  @Test
+  void hiddenDaysDoNotLetACopyThatLacksThePairsOfSeveralDaysWin() throws IOException {
+    try (Store whole = reverted("whole");
+        Store harmed = reverted("harmed")) {
+      for (int day = 20; day < 22; day++) {
+        renew(whole, "seen on " + day, DAY + day);
+        apply(harmed);
+      }
+      assertThat(sounderThan(harmed, hiding(whole), hiding(whole))).isPresent();
+    }
+  }
+
+  @Test
+  void aCopyThatOnlyHidesDaysVotesWithTheOneThatReadsThem() throws IOException {
+    try (Store sound = swept("sound", 1_000, false);
+        Store harmed = swept("harmed", 1_000, true)) {
+      assertKeptBy(sound, hiding(sound), asking(harmed));
+      assertThat(sounderThan(harmed, hiding(sound), asking(sound))).hasValue(1);
+    }
+  }
+
+  /// Each node cuts the ranges by its own sizes, and in one range the two harms cancel.
+  @Test
+  void copiesThatRefuteEachOtherChooseAlikeWhereverTheirRangesEnd() throws IOException {
+    try (Store first = lostOneOfTwoReverts("first", 1, 900_000);
+        Store second = lostOneOfTwoReverts("second", 900_000, 1)) {
+      for (Store third : List.of(first, second)) {
+        assertThat(givesWay(first, second, third))
+            .isNotEqualTo(givesWayInOneRange(second, first, third));
+      }
+    }
+  }
+
+  private Store lostOneOfTwoReverts(String name, int lost, int kept) throws IOException {
+    Store store = filled(name);
+    revertOnePairIn(store, lost, kept);
+    apply(store, new Change.Redate(DAY + 5, RoaringBitmap.bitmapOf(lost)));
+    assertThat(store.digest(store.applied(), kept, kept).exposed()).isNotEmpty();
+    return store;
+  }
+
+  private static void revertOnePairIn(Store store, int... segments) {
+    var batch = new PairBatch();
+    for (int segment : segments) {
+      batch.add(Household.of("h" + Arrays.binarySearch(SEGMENTS, segment)), segment);
+    }
+    store.apply(List.of(batch.slices(new Sharding(1, 1), LOAD, DAY)[0]));
+    var all = RoaringBitmap.bitmapOf(segments);
+    apply(store, new Change.Redate(Days.NONE, all), new Change.Commit(LOAD, DAY, all));
+  }
+
+  @Test
+  void pairsOfTheSameDayInAnotherSegmentDoNotMaskTheEvidence() throws IOException {
+    try (Store sound = filled("sound");
+        Store harmed = filled("harmed")) {
+      revertOnePairIn(sound, REVERTED.first());
+      revertOnePairIn(harmed, REVERTED.first());
+      apply(sound, new Change.Redate(DAY - 1, RoaringBitmap.bitmapOf(1)));
+      apply(harmed, new Change.Redate(DAY + 1, REVERTED));
+
+      assertThat(givesWayInOneRange(sound, harmed, harmed)).isFalse();
+      assertThat(givesWayInOneRange(harmed, harmed, sound)).isTrue();
+    }
+  }
+
+  /// Beside the reverted segment it had one of so many pairs, which a sweep found due, or undated.
+  private Store swept(String name, int pairs, boolean lostTheirDays) throws IOException {
+    Store store = reverted(name);
+    var other = RoaringBitmap.bitmapOf(REVERTED.first() + 1);
+    var batch = new PairBatch();
+    IntStream.range(0, pairs).forEach(i -> batch.add(Household.of("h" + i), other.first()));
+    store.apply(List.of(batch.slices(new Sharding(1, 1), Change.Pairs.LIVE, DAY - 28)[0]));
+    apply(store, new Change.Redate(lostTheirDays ? Days.NONE : DAY - 28, other));
+    apply(store, new Change.Expire(DAY + 2, 30, other));
+    return store;
+  }
+
+  private static void assertKeptBy(Store own, Peer one, Peer another) throws IOException {
+    assertThat(sounderThan(own, one, another)).isEmpty();
+    assertThat(sounderThan(own, another, one)).isEmpty();
+  }
+
+  private static OptionalInt sounderThan(Store own, Peer one, Peer another) throws IOException {
+    var comparison = new Comparison(0, 50_000, List.of(one, another));
+    finish(comparison, own);
+    assertThat(comparison.differs()).isTrue();
+    return comparison.sounder();
+  }
+
+  private static Peer asking(Store other) {
+    return range -> Uncheck.get(() -> range.digestIn(other));
+  }
+
   /// A copy in which a merge of 0.7.0 has hidden the days of the reverted segment.
-  private static Function<Comparison.Range, DayDigest> hiding(Store sound) {
+  private static Peer hiding(Store sound) {
     return range -> {
       DayDigest own = Uncheck.get(() -> range.digestIn(sound));
       long hidden = own.exposed().values().stream().mapToLong(Long::longValue).sum();
@@ -187,6 +311,30 @@ class ComparisonTest {
       withExceptions = AssertionFailedError.class)
   void twoCopiesThatLostTheRenewalsOfOneDayDoNotOutvoteASoundOne() throws IOException {
     assertRenewalsOutlastAMajority(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the sound copy looks just like one whose pairs expired early after a mend",
+      withExceptions = AssertionFailedError.class)
+  void twoCopiesWithOverduePairsDoNotOutvoteOneThatHasExpiredThemAll() throws IOException {
+    try (Store sound = swept("sound", 10, false);
+        Store harmed = swept("harmed", 10, true)) {
+      assertThat(givesWay(sound, harmed, harmed)).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the harmed copy looks just like a sound one beside two with an overdue pair",
+      withExceptions = AssertionFailedError.class)
+  void manyHiddenDaysDoNotLetACopyThatLacksAFewPairsOfOneDayWin() throws IOException {
+    try (Store whole = reverted("whole");
+        Store harmed = reverted("harmed")) {
+      renew(whole, "expired early", DAY + 20);
+      apply(harmed);
+      assertThat(sounderThan(harmed, hiding(whole), hiding(whole)).isPresent()).isTrue();
+    }
   }
 
   private void assertRenewalsOutlastAMajority(int days) throws IOException {
@@ -227,6 +375,22 @@ class ComparisonTest {
   }
 
   @Test
+  void aDifferenceStandsUntilALaterComparisonFindsNone() throws IOException {
+    try (Store sound = reverted("sound")) {
+      var peer = new AtomicReference<>(hiding(sound));
+      var first =
+          new Comparison(0, 50_000, List.of(range -> requireNonNull(peer.get()).apply(range)));
+      finish(first, sound);
+      Comparison second = first.again();
+      assertThat(second.differs()).isTrue();
+
+      peer.set(asking(sound));
+      finish(second, sound);
+      assertThat(second.differs()).isFalse();
+    }
+  }
+
+  @Test
   void aReaderCountsThePairsOfItsOwnSnapshot() throws IOException {
     try (Store store = filled("store")) {
       apply(store, new Change.Delete(REVERTED));
@@ -250,9 +414,8 @@ class ComparisonTest {
   }
 
   private static Comparison comparisonWith(long stepPairs, Store... others) {
-    Function<Store, Function<Comparison.Range, DayDigest>> asking =
-        other -> range -> Uncheck.get(() -> range.digestIn(other));
-    return new Comparison(0, stepPairs, Stream.of(others).map(asking).toList());
+    return new Comparison(
+        0, stepPairs, List.copyOf(Stream.of(others).map(ComparisonTest::asking).toList()));
   }
 
   /// Returns how many steps it took.

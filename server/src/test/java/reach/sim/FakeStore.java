@@ -63,6 +63,7 @@ class FakeStore implements Store {
   long undatedPairs;
 
   boolean compares = true;
+  boolean dated;
 
   IntConsumer applying = _ -> {};
   private int flushedSlices;
@@ -268,7 +269,7 @@ class FakeStore implements Store {
 
   @Override
   public boolean hasDays() {
-    return undatedPairs != 0;
+    return dated || undatedPairs != 0;
   }
 
   @Override

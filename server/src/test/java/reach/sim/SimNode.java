@@ -51,6 +51,9 @@ final class SimNode {
 
   boolean compares = true;
 
+  /// Whether every replica that it opens has days.
+  boolean dated;
+
   /// How often its stores have offered their files for a copy.
   int offers;
 
@@ -151,6 +154,7 @@ final class SimNode {
                   store.pinning = () -> offers++;
                   store.undatedPairs = undatedPairs;
                   store.compares = compares;
+                  store.dated = dated;
                   undatedPairs = 0;
                   store.householdsPerSlice = () -> householdsPerSnapshot;
                   store.applying =

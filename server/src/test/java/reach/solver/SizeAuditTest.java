@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import reach.cluster.Member;
 import reach.cluster.Role;
 
@@ -39,6 +41,24 @@ class SizeAuditTest {
       cluster.growTo(5);
       assertThat(cluster.newestAt(0, PATIENCE)).isEqualTo(cluster.trueSizes());
       assertThat(sizes.mended().times()).isOne();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a gateway goes on with its table until an audit has replaced it",
+      withExceptions = AssertionFailedError.class)
+  void noQueryGetsWrongSizesOnceTheReplicasAgree() {
+    try (var cluster = new GrowingCluster(1, 0)) {
+      cluster.growTo(3);
+      cluster.newestAt(0, PATIENCE);
+      StandingSizes sizes = cluster.sizes.getFirst();
+      sizes.read(
+          (table, _) -> {
+            table.add(5, -200);
+            return table;
+          });
+      assertThat(cluster.newestAt(0, PATIENCE)).isEqualTo(cluster.trueSizes());
     }
   }
 }

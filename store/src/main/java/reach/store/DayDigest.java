@@ -12,7 +12,8 @@ import reach.change.Days;
 /// Release 0.7.0 harmed days in two ways. After a revert it could drop them, and a sweep then dated
 /// the pairs anew. After a mend it could fall back to older ones, and the pairs expired early. A
 /// sound copy beside the first kind of harm looks just like the second kind beside a sound copy. So
-/// [evidence][#refutes] decides first, then a majority, and then whose pairs last longest.
+/// [evidence][#refutes] decides first, then [hidden days][#outweighs], then a majority, and then
+/// whose pairs last longest.
 ///
 /// @param byDay how many pairs have each day, or would if 0.7.0 had not hidden it
 /// @param exposed those among them that are [exposed][reach.store.days.DayLookup#exposedDay]. It
@@ -46,30 +47,59 @@ public record DayDigest(
   ///
   /// @param unrefuted those that no other [refutes][#refutes] in any segment
   public static DayDigest soundestOf(List<DayDigest> all, List<DayDigest> unrefuted) {
-    DayDigest longest = Collections.max(unrefuted.isEmpty() ? all : unrefuted, BY_WHAT_LASTS);
-    return unrefuted.stream()
-        .filter(each -> !longest.readsDaysHiddenBy(each))
-        .filter(each -> 2 * all.stream().filter(each::differsFrom).count() < all.size())
+    List<DayDigest> credible = unrefuted.isEmpty() ? all : unrefuted;
+    List<DayDigest> candidates =
+        credible.stream()
+            .filter(each -> credible.stream().noneMatch(other -> other.outweighs(each)))
+            .toList();
+    DayDigest longest = Collections.max(candidates, BY_WHAT_LASTS);
+    return candidates.stream()
+        .filter(each -> 2 * all.stream().filter(each::hasTheVoteOf).count() > all.size())
         .filter(agreed -> !longest.hasRenewalsBeyond(agreed))
-        .findFirst()
+        .max(BY_WHAT_LASTS)
         .orElse(longest);
+  }
+
+  /// Whether the two are alike, but for days that the other hides.
+  private boolean hasTheVoteOf(DayDigest other) {
+    return !differsFrom(other) || (undated < other.undated && byDay.equals(other.byDay));
+  }
+
+  /// Whether the other hides the days of more pairs than the two otherwise differ in. Then this one
+  /// is the less harmed, whichever is right about the rest. It must show no sign of lost renewals,
+  /// since those never come back, and hidden days may.
+  private boolean outweighs(DayDigest other) {
+    long disputed = Math.max(pairsBeyond(other), other.pairsBeyond(this));
+    boolean fellBack = pairsBeyond(other) > 0 && lastDayBeyond(other) < other.lastDayBeyond(this);
+    return other.undated - undated > disputed && !fellBack && !other.hasRenewalsBeyond(this);
   }
 
   /// Whether the latest pairs that it alone has are of several days, which no one sweep gives.
   private boolean hasRenewalsBeyond(DayDigest other) {
-    int lacking =
-        other.byDay.keySet().stream()
-            .filter(day -> exceeds(other.byDay, byDay, day))
-            .reduce(Days.NONE, Math::max);
+    int lacking = other.lastDayBeyond(this);
     return byDay.keySet().stream()
             .filter(day -> day > lacking && exceeds(byDay, other.byDay, day))
             .count()
         > 1;
   }
 
-  /// Whether the two differ only in days that the other hides.
-  private boolean readsDaysHiddenBy(DayDigest other) {
-    return undated < other.undated && byDay.equals(other.byDay);
+  /// The last day of which it has more pairs than the other.
+  private int lastDayBeyond(DayDigest other) {
+    return byDay.keySet().stream()
+        .filter(day -> exceeds(byDay, other.byDay, day))
+        .reduce(Days.NONE, Math::max);
+  }
+
+  /// How many of its pairs, at least, the other lacks or has with another day.
+  private long pairsBeyond(DayDigest other) {
+    return byDay.entrySet().stream()
+        .mapToLong(day -> Math.max(0, day.getValue() - other.byDay.getOrDefault(day.getKey(), 0L)))
+        .sum();
+  }
+
+  /// Whether one of its segments might [refute][#refutes] the other. The sums need not show it.
+  public boolean mayRefute(DayDigest other) {
+    return !exposed.isEmpty() && !byDay.equals(other.byDay);
   }
 
   /// Whether it still has a day as a revert left it, and the other has fewer pairs of that day.
