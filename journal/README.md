@@ -420,6 +420,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A log node's poll stayed at a paused leader](bugs/poll-stays-at-a-paused-leader.md)
 - [A priced plan bought dear copies that added nobody](bugs/priced-plan-buys-dear-copies.md)
 - [A plan with a budget missed a family among more rivals than it could hold](bugs/priced-ties-among-too-many-rivals.md)
+- [A plan whose money ended just before its slots was not guarded against ties](bugs/priced-ties-with-spare-slots.md)
 - [A proved plan with a budget had a floor of 0.02](bugs/proved-budget-plan-has-a-low-floor.md)
 - [Purged households' pairs came back into a place](bugs/purged-pairs-return-through-a-restore.md)
 - [The Python example died on a reply that was cut short](bugs/python-example-dies-on-a-cut-reply.md)

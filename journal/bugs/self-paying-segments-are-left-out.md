@@ -6,8 +6,19 @@
 Thousands won back as much or more, so most of those that cost nothing were cut off.
 
 **Fix.** `Scout` looks up the sizes of the 10,000 undercutters that win back most, and also lists the largest of those that pay for themselves. The tester's question now gets over 102% for eight seeds of eight.
-Segments that rank behind those 10,000 would still be missed. No catalog of that kind was tried.
 
 **Cost.** At most one more round, and 2.5 more columns for each slot, only where undercutters were cut off.
 
 **Test.** `SelfPayingTest`, which got 65%.
+
+## What that fix missed
+
+An independent test of it found the first two, and a variation of its test the third.
+
+| catalog | quality | cause | fix |
+|---|---|---|---|
+| 14,000 undercutters win back more | 65% | Only 10,000 were looked at. | `Undercutters` takes the size of each one that the screen showed. The gateway's table usually has them, so that scans nothing. |
+| A second included segment is cheap | 58% | Each household was taken to pay the highest included price. | The screen also shows the cheaper included segments, and so what each sampled household pays. |
+| The target holds every candidate whole | 65% | Gains were guessed as a fair share of the size, so thousands of large segments seemed to pay for themselves. | The screen of the target, which is made anyway, names them too. |
+
+`SelfPayingTest` has all three.

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.Billing;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -221,9 +220,24 @@ class BudgetTest {
   }
 
   @Test
-  @ExpectedToFail("no race follows the yardstick, so ties are settled only on columns that fit")
   void planFindsAFamilyWhoseOwnColumnsItCannotHold() throws IOException {
     expectTheFamily(HardCatalog.STALE_BANDS, 0.4, holding(10_000, 100_000));
+  }
+
+  /// The look-alikes overlap and so pay the higher price, which spends the money a little early.
+  @Test
+  void planFindsFamiliesThoughItsMoneyEndsJustBeforeItsSlots() throws IOException {
+    Ask ask = HardCatalog.addRegions(data, 8, 5, 40, 2_000).getLast();
+    PairSource source = data.source();
+    try (Lab plain = new Lab(source, dir)) {
+      PricedLab lab = PricedLab.of(plain, source, Card.TWO_LEVELS, 1);
+      double full = lab.plan(within(1e9, Billing.HIGHEST, ask)).cost().doubleValue();
+      for (double share : List.of(0.8, 0.85, 0.9)) {
+        PlanRequest request = within(share * full, Billing.HIGHEST, ask);
+        lab.score(request).expectThePromise("a share of " + share);
+        holding(40_000, 500_000).apply(lab, request).expectThePromise("less room at " + share);
+      }
+    }
   }
 
   private static BiFunction<PricedLab, PlanRequest, PricedLab.Score> holding(

@@ -230,7 +230,7 @@ enum HardCatalog {
 
   /// Each region is cut into equal parts. Its look-alikes are two households smaller in the target,
   /// and larger through households outside it.
-  private static List<Ask> addRegions(
+  static List<Ask> addRegions(
       SetSystem data, int regions, int parts, int lookAlikes, int firstSize) {
     Random random = new Random(3);
     int[] bought = data.fresh(50);

@@ -97,9 +97,11 @@ final class BudgetPlanner {
   /// How often a screen has led to a draft that it was not made for.
   private int departures;
 
-  /// Whether ties have been dealt with, and whether searches run the yardstick's own bisection.
+  /// Whether ties have been dealt with.
   private boolean guarded;
 
+  /// Whether the sample is the largest that it will get. Searches then run the yardstick's own
+  /// bisection.
   private boolean thorough;
 
   /// A guess at the worth that spends the budget.
@@ -218,8 +220,7 @@ final class BudgetPlanner {
   /// Where tied picks overlap, a lead of one household may start the yardstick on a family of
   /// segments that do not. Only running it on the rivals' whole columns settles that. If those are
   /// dear, the ordinary planner first plans among the rivals, since its challenge looks for
-  /// families. The columns are then read if it found one. If they do not fit, only the likeliest
-  /// are.
+  /// families. The columns are then read if it found one.
   private PricedDraft guarded(PricedDraft draft) {
     if (guarded || !isContested(draft)) {
       return draft;
@@ -232,20 +233,45 @@ final class BudgetPlanner {
     if (all.isEmpty()) {
       Outcome plan = ordinary(scout.pool(draft.bars(), Tariff.MAX_PRICE), draft);
       best = with(plan, draft);
-      if (best.spreadOf(plan.picks()) > FAMILY * Math.min(1, draft.spreadOf(draft.picks()))) {
-        all =
-            scout
-                .allRivals(bars, households, 1, budgets.heldPairs())
-                .or(() -> Optional.of(families(plan, draft)));
+      double spread = best.spreadOf(plan.picks());
+      double own = draft.spreadOf(draft.picks());
+      if (spread <= FAMILY * Math.min(1, own)) {
+        return best;
       }
-    }
-    if (all.isEmpty()) {
-      return best;
+      all = scout.allRivals(bars, households, 1, budgets.heldPairs());
+      if (all.isEmpty()) {
+        return amongTooMany(draft, best, plan.picks(), /* lacksFamily= */ spread > FAMILY * own);
+      }
     }
     thorough = true;
     PricedDraft whole =
         draw(SegmentLists.join(best.search().contenders(), all.get()), 1, best.list());
     return withOnly(best.picks(), whole);
+  }
+
+  /// Settles ties among rivals whose whole columns do not fit. It reads only the likeliest: the
+  /// contenders, and the picks of two ordinary plans, of which one is among the cheaper rivals. If
+  /// even those do not fit, exact gains correct a sample of them. A lead of one household may still
+  /// keep greedy off a family, so it also runs with ties going to each ordinary plan's picks.
+  ///
+  /// @param plan the picks of an ordinary plan among the draft's rivals
+  /// @param lacksFamily whether the draft's own picks are spread less widely than those
+  private PricedDraft amongTooMany(
+      PricedDraft draft, PricedDraft best, int[] plan, boolean lacksFamily) {
+    double mean = Arrays.stream(tariff.pricesOf(plan)).average().orElse(0);
+    Candidates cheap = scout.pool(draft.bars(), (int) mean - 1);
+    int[] cheaper = cheap.count() == 0 ? new int[0] : ordinary(cheap, draft).picks();
+    int[] likeliest = SegmentLists.join(best.search().contenders(), plan, cheaper);
+    thorough = true;
+    Shortlist list = read(likeliest, Math.min(1, budgets.maxCovered() / best.reach()), best.list());
+    if (lacksFamily && !list.sample.isWhole()) {
+      fitter.correctBy(scout.exactGains(likeliest));
+    }
+    PricedDraft found = withOnly(best.picks(), search(list));
+    for (int[] family : lacksFamily ? List.of(plan, cheaper) : List.<int[]>of()) {
+      found = family.length == 0 ? found : found.or(fitter.favouring(family, list, worth));
+    }
+    return found;
   }
 
   /// Where single picks are much of the budget, only a narrow range of worths may spend it well,
@@ -266,19 +292,9 @@ final class BudgetPlanner {
   private boolean isContested(PricedDraft draft) {
     Run run = draft.search().best();
     double score = 1 - run.cost() / run.gain() / draft.bars().getFirst().worth();
-    return run.steps().size() == problem.slots()
+    return draft.search().fills(problem.slots())
         && room(draft) > AT_STAKE
         && score * Guard.stake(context, draft.list().followSegments(draft.picks())) > AT_STAKE;
-  }
-
-  /// A draft's contenders, with the picks of an ordinary plan and of one among cheaper rivals.
-  private int[] families(Outcome plan, PricedDraft draft) {
-    int[] found = SegmentLists.join(draft.search().contenders(), plan.picks());
-    double mean = Arrays.stream(tariff.pricesOf(plan.picks())).average().orElse(0);
-    Candidates cheaper = scout.pool(draft.bars(), (int) mean - 1);
-    return cheaper.count() == 0
-        ? found
-        : SegmentLists.join(found, ordinary(cheaper, draft).picks());
   }
 
   /// A draft whose list also has an ordinary plan's picks, or only those if that is better.
@@ -293,8 +309,7 @@ final class BudgetPlanner {
 
   /// A draft, or one on only some of its list if that reaches more.
   private PricedDraft withOnly(int[] some, PricedDraft draft) {
-    PricedDraft alone = fitter.search(draft.list().only(some), worth, /* thorough= */ false);
-    return alone.reach() > draft.reach() ? alone : draft;
+    return draft.or(fitter.search(draft.list().only(some), worth, /* thorough= */ false));
   }
 
   private static boolean isSmallPool(Context context) {
@@ -408,7 +423,8 @@ final class BudgetPlanner {
 
   private boolean canGrow(PricedDraft draft) {
     Sample sample = draft.list().sample;
-    return !sample.isWhole()
+    return !thorough
+        && !sample.isWhole()
         && !sample.cutShort()
         && draft.reach() * sample.rate() < budgets.maxCovered();
   }
@@ -419,19 +435,25 @@ final class BudgetPlanner {
     return (most - (double) included.reach() - draft.search().best().gain()) / draft.reach();
   }
 
-  /// No pick is fixed, as later ones may change what its households pay.
   private PricedDraft draw(int[] list, double rate, @Nullable Shortlist last) {
+    return search(read(list, rate > THIN ? 1 : rate, last));
+  }
+
+  /// No pick is fixed, as later ones may change what its households pay.
+  private Shortlist read(int[] list, double rate, @Nullable Shortlist last) {
     if (++turns > MAX_TURNS) {
       throw Unchecked.because("%d sketches kept finding better segments".formatted(MAX_TURNS));
     }
     double households = last == null ? problem.guessHouseholds() : last.sample.open();
-    Shortlist drawn =
-        new Sampler(context, new int[0], households)
-            .columns(
-                SegmentLists.join(problem.include(), list, undercutters),
-                rate > THIN ? 1 : rate,
-                budgets.heldPairs(),
-                last);
+    return new Sampler(context, new int[0], households)
+        .columns(
+            SegmentLists.join(problem.include(), list, undercutters),
+            rate,
+            budgets.heldPairs(),
+            last);
+  }
+
+  private PricedDraft search(Shortlist drawn) {
     PricedDraft draft = fitter.search(drawn, worth, thorough);
     worth = draft.search().worth();
     return draft;

@@ -2,6 +2,7 @@ package reach.plan.budget;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import reach.plan.Bill;
 import reach.plan.Context;
 import reach.plan.CostCounter;
@@ -36,6 +37,7 @@ final class Fitter {
   private final Worths worths;
   private final Bill included;
   private final long budget;
+  private IntToLongFunction exactGains = _ -> 0;
 
   /// @param included within the budget
   Fitter(Context context, CostCounter counter, Worths worths, Bill included) {
@@ -56,12 +58,26 @@ final class Fitter {
     return WorthSearch.YARDSTICK * (double) budget - (double) included.cost();
   }
 
+  /// Has later searches correct their samples, as in [PricedGreedy].
+  void correctBy(IntToLongFunction gains) {
+    exactGains = gains;
+  }
+
   /// The first search spends the whole budget and leaves no margin for the count.
   ///
   /// @param guess at the worth
   /// @param thorough whether to make all of the yardstick's runs too, whatever that takes
   PricedDraft search(Shortlist list, double guess, boolean thorough) {
-    var greedy = new PricedGreedy(context, counter.tariff(), list);
+    return search(list, new int[0], guess, thorough);
+  }
+
+  /// A thorough search in which near ties go to some segments.
+  PricedDraft favouring(int[] favoured, Shortlist list, double guess) {
+    return search(list, favoured, guess, /* thorough= */ true);
+  }
+
+  private PricedDraft search(Shortlist list, int[] favoured, double guess, boolean thorough) {
+    var greedy = new PricedGreedy(context, counter.tariff(), list, exactGains, favoured);
     var search = new WorthSearch(greedy, worths, money(), yardstick(), guess);
     if (thorough) {
       // A small pool and its included segments may each have that many pairs.

@@ -44,6 +44,11 @@ record PricedDraft(
         || (!search.isSure() && fresh > MAJOR * reach());
   }
 
+  /// This draft, or another on its sample if that reaches more.
+  PricedDraft or(PricedDraft other) {
+    return other.reach() > reach() ? other : this;
+  }
+
   /// At least 1, since shares of it are taken.
   double reach() {
     return Math.max(1, (double) included.reach() + search.best().gain());

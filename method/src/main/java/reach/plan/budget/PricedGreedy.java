@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import reach.api.Billing;
 import reach.plan.Context;
 import reach.plan.Memory;
@@ -31,6 +32,13 @@ final class PricedGreedy {
   /// A column's weight is a `float`, so a cost that it corrects may be out by this share.
   private static final double ROUNDING = 1e-6;
 
+  /// Each corrected column counts for this share less than the one before. That is more than
+  /// rounding and less than a household, so equal gains still go by price and name.
+  private static final double TIE = 1e-13;
+
+  /// A favoured column gives way only to one that scores this many times as much.
+  private static final double FAVOUR = 1.05;
+
   /// What each household pays, and what each column would add to that.
   ///
   /// @param rebilled the change in the cost of a column's households that are reached already
@@ -45,6 +53,13 @@ final class PricedGreedy {
   private final Billing billing;
   private final Shortlist list;
   private final int[] prices;
+
+  /// What one sampled household of each column counts for.
+  private final double[] weights;
+
+  /// What each column's score is multiplied by.
+  private final double[] favours;
+
   private final Lists rows;
   private final State afterIncluded;
 
@@ -54,7 +69,14 @@ final class PricedGreedy {
   private long work;
 
   /// @param sketch with the included segments' columns
-  PricedGreedy(Context context, Tariff tariff, Shortlist sketch) {
+  /// @param exactGains what a segment adds to those among all households, or 0 if that is unknown
+  /// @param favoured the segments that win near ties
+  PricedGreedy(
+      Context context,
+      Tariff tariff,
+      Shortlist sketch,
+      IntToLongFunction exactGains,
+      int[] favoured) {
     this.context = context;
     billing = tariff.billing();
     int[] segments = sketch.segments.clone();
@@ -79,6 +101,20 @@ final class PricedGreedy {
     }
     undercuts =
         billing == Billing.LOWEST ? Arrays.stream(tariff.pricesOf(include)).max().orElse(0) : 0;
+    weights = new double[segments.length];
+    Arrays.setAll(weights, column -> weightOf(column, exactGains.applyAsLong(segments[column])));
+    favours = new double[segments.length];
+    Arrays.fill(favours, 1);
+    for (int segment : list.only(favoured).segments) {
+      favours[list.placeOf(segment)] = FAVOUR;
+    }
+  }
+
+  private double weightOf(int column, long exactGain) {
+    int sampled = afterIncluded.gains[column];
+    return exactGain == 0 || sampled == 0
+        ? list.weight(column)
+        : (double) exactGain * list.sample.rate() / sampled * (1 - TIE * column);
   }
 
   private static Lists rowsOf(Shortlist list) {
@@ -131,7 +167,7 @@ final class PricedGreedy {
     double means = (money + freeable()) * rate;
     double most = 0;
     for (int column = 0; column < prices.length; column++) {
-      double gain = (double) list.weight(column) * afterIncluded.gains[column];
+      double gain = weights[column] * afterIncluded.gains[column];
       double bought = Math.min(gain, means / prices[column]);
       if (bought > most
           && cost(afterIncluded, column) > money * rate
@@ -143,7 +179,7 @@ final class PricedGreedy {
   }
 
   private double cost(State at, int column) {
-    return list.weight(column)
+    return weights[column]
         * (double) ((long) prices[column] * at.gains[column] + at.rebilled[column]);
   }
 
@@ -241,7 +277,7 @@ final class PricedGreedy {
       double gain = 0;
       double score = 0;
       for (int column; picks.size() < context.problem.slots() && (column = next()) >= 0; ) {
-        double added = (double) list.weight(column) * state.gains[column];
+        double added = weights[column] * state.gains[column];
         picks.add(new Run.Step(list.segments[column], added / rate, prices[column]));
         score = score(column);
         gain += added;
@@ -329,13 +365,15 @@ final class PricedGreedy {
     }
 
     private double score(int column) {
-      return (double) list.weight(column) * state.gains[column] - cost(state, column) / worth;
+      return favours[column]
+          * (weights[column] * state.gains[column] - cost(state, column) / worth);
     }
 
     /// A bound on a column's score from now on: it leaves out whatever counts against it.
     private double mostScore(int column) {
       double saved = (double) Math.max(0, -state.rebilled[column]) / worth;
-      return list.weight(column)
+      return favours[column]
+          * weights[column]
           * (Math.max(0, 1 - prices[column] / worth) * state.gains[column] + saved);
     }
   }

@@ -1,11 +1,12 @@
 package reach.plan.budget;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.plan.Bill;
 import reach.plan.Candidates;
@@ -15,9 +16,11 @@ import reach.plan.Prices;
 import reach.plan.Problem;
 import reach.plan.Ranking;
 import reach.plan.SegmentLists;
+import reach.plan.Source;
 import reach.plan.Tariff;
 import reach.plan.pick.Sampler;
 import reach.plan.pick.Shortlist;
+import reach.question.Audience;
 
 /// Names the segments for a plan's shortlists: from sizes and prices, or from a *screen*, which is
 /// a sample of rows cut to the *rivals*. Those are the segments that are large and cheap enough to
@@ -49,9 +52,6 @@ final class Scout {
 
   private static final int SEARCHED_BESIDES = 2_500;
 
-  /// The sizes of up to so many undercutters are looked up.
-  private static final int MOST_SIZED = 10_000;
-
   /// Related segments overlap more than a forecast has it, and so leave money for dearer ones.
   private static final double OVERLAPPING = 1.2;
 
@@ -65,6 +65,9 @@ final class Scout {
 
   /// The bars whose rivals screens have looked at.
   private final List<Bar> screened = new ArrayList<>();
+
+  /// Null unless the included segments' households have been screened.
+  private @Nullable Undercutters undercutters;
 
   /// A first list, and what it may reach at which worth.
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
@@ -119,6 +122,24 @@ final class Scout {
     }
     int[] rivals = bands.notedRivals(bars);
     return cost(rivals, households, rate) <= most ? Optional.of(rivals) : Optional.empty();
+  }
+
+  /// What each of some segments adds to the included ones, and 0 for any other.
+  IntToLongFunction exactGains(int[] segments) {
+    Audience open = problem.audience().without(problem.include());
+    if (open.isEveryone()) {
+      return new Int2LongOpenHashMap(segments, context.sizes(segments));
+    }
+    double cost = cost(segments, (double) problem.population(), 1);
+    var gains = new Int2LongOpenHashMap(segments.length);
+    int parts = (int) (cost / context.source.groups() / Source.PAIRS_PER_CALL) + 1;
+    for (int part = 0; part < parts; part++) {
+      long[] some = context.source.lengths(open, segments, context.circle.part(part, parts)).get();
+      for (int place = 0; place < segments.length; place++) {
+        gains.addTo(segments[place], some[place]);
+      }
+    }
+    return gains;
   }
 
   /// The noted rivals up to a price, as a pool of their own.
@@ -186,6 +207,9 @@ final class Scout {
       if (searched) {
         lists.add(picksOn(seen, kept, draft));
       }
+      if (undercutters != null && !problem.audience().isEveryone()) {
+        lists.add(enoughOf(undercutters.selfPayingOn(seen.offers(), /* withIncluded= */ searched)));
+      }
       if (first && draft.search().isSure() && draft.reach() <= households / 2) {
         return named(lists, seen, searched);
       }
@@ -223,42 +247,29 @@ final class Scout {
             context.circle);
     double households = (double) included.reach();
     double hits = HITS_PER_SLOT * problem.slots() + HITS_BESIDES;
+    int highest = included.highest();
+    int[] cheaper =
+        Arrays.stream(problem.include()).filter(s -> tariff.prices().of(s) < highest).toArray();
+    RoaringBitmap sought = tariff.prices().atMost(highest - 1, problem.pool().all());
+    sought.add(cheaper);
     Sighting seen =
         screener.screen(
             draft,
             new Sampler(within, new int[0], households),
-            tariff.prices().atMost(included.highest() - 1, problem.pool().all()),
+            sought,
             Math.min(most, hits / households));
-    Bar bar = new Bar(included.highest(), 0, (double) tariff.budget(), problem.slots());
+    undercutters = new Undercutters(context, tariff.prices(), seen, highest, cheaper);
+    Bar bar = new Bar(highest, 0, (double) tariff.budget(), problem.slots());
     // Those that win back little may still fit for it, and then count by all that they add.
     double share = Math.min(1, draft.list().sample.open() / (double) problem.population());
     Offers whole = seen.offers().withHouseholds(segment -> share * bands.sizeAtMost(segment));
-    int[] chosen = SegmentLists.join(choose(seen.offers(), List.of(bar), 1), whole.ladder(bar));
-    int[] others = SegmentLists.without(seen.offers().many(bar, MOST_SIZED), chosen);
-    return SegmentLists.join(chosen, selfPaying(seen.offers(), others, bar.worth(), share));
+    int[] chosen =
+        SegmentLists.join(choose(undercutters.bySavings(), List.of(bar), 1), whole.ladder(bar));
+    int[] others = SegmentLists.without(seen.offers().segments(), chosen);
+    return SegmentLists.join(chosen, enoughOf(undercutters.selfPayingBySize(others, share)));
   }
 
-  /// The largest of some undercutters that win back all that they cost. Those fit however little
-  /// money is left, though thousands of others may win back more.
-  ///
-  /// @param seen with the households that each has in the included segments
-  /// @param paid the most that one of those households costs so far
-  /// @param share of a segment's other households that are likely to be in the target
-  private int[] selfPaying(Offers seen, int[] some, double paid, double share) {
-    var places =
-        new Int2IntOpenHashMap(
-            seen.segments(), IntStream.range(0, seen.segments().length).toArray());
-    long[] sizes = context.sizes(some);
-    Ranking byGain = context.ranking();
-    for (int i = 0; i < some.length; i++) {
-      int place = places.get(some[i]);
-      double held = seen.households()[place];
-      double gain = share * ((double) sizes[i] - held);
-      int price = seen.prices()[place];
-      if (gain > 0 && gain * price <= held * (paid - price)) {
-        byGain.add(some[i], gain, 0);
-      }
-    }
+  private int[] enoughOf(Ranking byGain) {
     return byGain.best((int) (LISTED_PER_SLOT * problem.slots()));
   }
 

@@ -62,6 +62,9 @@ final class WorthSearch {
   /// A pick that lists at this share of the money gets a bar of its own.
   private static final double MAJOR_COST = 0.25;
 
+  /// Slots are still of use to a run that the budget stops with this share of them filled.
+  private static final double NEARLY_FULL = 0.9;
+
   private final PricedGreedy greedy;
   private final Worths worths;
   private final double money;
@@ -248,6 +251,11 @@ final class WorthSearch {
     return !above.barred() && Double.isInfinite(above.worth());
   }
 
+  /// Whether the best run nearly fills so many slots, or the last that the budget allowed does.
+  boolean fills(int slots) {
+    return best.steps().size() >= NEARLY_FULL * slots || below.steps().size() == slots;
+  }
+
   /// The picks of the runs that came closest.
   int[] contenders() {
     return SegmentLists.join(best.picks(), below.picks(), above.picks());
@@ -260,7 +268,7 @@ final class WorthSearch {
   List<Bar> bars(int slots, double negligible) {
     Run run = worth() == below.worth() ? below : above;
     // A run that was barred with many slots left has little use for a slot.
-    double score = run.unbarred().picks() >= 0.9 * slots ? run.lastScore() : 0;
+    double score = run.unbarred().picks() >= NEARLY_FULL * slots ? run.lastScore() : 0;
     if (run.barred() && !below.barred()) {
       score = below.lastScore();
     }
