@@ -132,14 +132,23 @@ record IdLists(ReachClient client, When when) {
     return lines.stream().map(line -> meant(line, existing)).toList();
   }
 
-  private static String meant(Line line, Set<String> existing) {
+  private String meant(Line line, Set<String> existing) {
     if (existing.contains(line.written())) {
       return line.written();
     }
-    if (line.hasMore() && existing.contains(line.bare())) {
+    if (line.hasMore() && existing.contains(line.bare()) && !hasSibling(line)) {
       throw twoReadings(line, "put it in quotes if it is one ID, or name the columns in a header");
     }
     return line.hasMore() ? line.written() : line.bare();
+  }
+
+  /// Whether the line's delimiter is one of a taxonomy, as `Autos|New` shows of `Autos|Used`. A
+  /// comma is too common in files for that.
+  private boolean hasSibling(Line line) {
+    return Stream.of(line.bare() + "|", line.bare() + ";")
+        .filter(line.written()::startsWith)
+        .map(prefix -> new SearchRequest(prefix, "", 1, "", when.snapshot(), when.cluster()))
+        .anyMatch(search -> !client.segments(search).segments().isEmpty());
   }
 
   private static Refusal twoReadings(Line line, String remedy) {

@@ -1,5 +1,8 @@
 package reach.load;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +28,7 @@ import reach.load.input.Pipe;
 import reach.load.input.ReadOptions;
 import reach.load.row.Ids;
 import reach.load.row.ListSigns;
+import reach.load.row.Partitions;
 import reach.load.row.Schema;
 
 /// Loads files, folders and pipes.
@@ -41,7 +45,7 @@ public final class Loader {
   private final Ids ids;
   private final List<Input> inputs;
   private final List<String> notes = new ArrayList<>();
-  private final Map<String, ListSigns> listSignsByExport = new HashMap<>();
+  private final Map<String, Reading.Export> exports = new HashMap<>();
 
   /// @param paths files, folders, or `-` for `stdin`
   public Loader(List<Path> paths, InputStream stdin, ReadOptions options) {
@@ -49,6 +53,11 @@ public final class Loader {
     this.options = options;
     this.ids = new Ids(options);
     this.inputs = Inputs.of(lastOfEach(paths), stdin, options, notes::add);
+    inputs.stream()
+        .collect(groupingBy(ListSigns::exportOf))
+        .forEach(
+            (name, parts) ->
+                exports.put(name, new Reading.Export(new ListSigns(), Partitions.valuesIn(parts))));
     if (options.segmentFromName && !options.mergeFiles) {
       refuseNamesakes();
     }
@@ -166,13 +175,13 @@ public final class Loader {
   /// split at commas, one larger part of their export is heard before they are saved.
   private List<Input> partsThatMayContradictCommas() {
     Set<Input> checked = smallestByIdentity();
-    Set<String> exports = new HashSet<>();
+    Set<String> heard = new HashSet<>();
     List<Input> parts = new ArrayList<>();
     for (Input input : bySize()) {
       if (input.size() != Input.UNKNOWN_SIZE
           && !checked.contains(input)
-          && listSigns(input).splitsAt(',')
-          && exports.add(ListSigns.exportOf(input))) {
+          && exportOf(input).listSigns().splitsAt(',')
+          && heard.add(ListSigns.exportOf(input))) {
         parts.add(input);
       }
     }
@@ -189,8 +198,8 @@ public final class Loader {
     return smallest;
   }
 
-  private ListSigns listSigns(Input input) {
-    return listSignsByExport.computeIfAbsent(ListSigns.exportOf(input), _ -> new ListSigns());
+  private Reading.Export exportOf(Input input) {
+    return requireNonNull(exports.get(ListSigns.exportOf(input)));
   }
 
   private LoadReport read(List<Input> some, Uploader uploader, boolean sent, Progress progress) {
@@ -205,7 +214,7 @@ public final class Loader {
                         input,
                         sent && !checked.contains(input),
                         ids,
-                        listSigns(input),
+                        exportOf(input),
                         uploader,
                         progress))
             .toList();
@@ -217,6 +226,12 @@ public final class Loader {
       }
     } finally {
       uploader.drain();
+    }
+    if (some.size() == inputs.size()) {
+      readings.stream()
+          .collect(groupingBy(Reading::exportName))
+          .values()
+          .forEach(Reading::judgeTogether);
     }
     List<LoadReport.Outcome> outcomes = readings.stream().map(Reading::outcome).toList();
     List<String> allNotes = new ArrayList<>(notes);

@@ -4,29 +4,39 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import reach.client.FileErrors;
 import reach.load.input.BadInput;
 import reach.load.input.Input;
 import reach.load.input.ReadOptions;
+import reach.load.row.ChangeCodes;
 import reach.load.row.Ids;
 import reach.load.row.ListSigns;
 import reach.load.row.RowSink;
+import reach.load.row.Schema;
 
 /// One pass over one input, and the account of what came of it.
 final class Reading {
   private static final String ABANDONED = "it was not read to its end, since another pipe was bad";
 
+  /// What the parts of one export share.
+  ///
+  /// @param partitions see [reach.load.row.Partitions#valuesIn]
+  record Export(ListSigns listSigns, Map<String, Set<String>> partitions) {}
+
   private final Input input;
   private final boolean verifiesFirst;
   private final Ids ids;
-  private final ListSigns listSigns;
+  private final Export export;
   private final Uploader uploader;
   private final Progress progress;
   private final List<String> notes = new ArrayList<>();
   private final AtomicLong savedPairs = new AtomicLong();
+  private ChangeCodes codes = new ChangeCodes();
   private long sentPairs;
   private boolean whole;
   private String savedThrough = "";
@@ -38,15 +48,34 @@ final class Reading {
       Input input,
       boolean verifiesFirst,
       Ids ids,
-      ListSigns listSigns,
+      Export export,
       Uploader uploader,
       Progress progress) {
     this.input = input;
     this.verifiesFirst = verifiesFirst;
     this.ids = ids;
-    this.listSigns = listSigns;
+    this.export = export;
     this.uploader = uploader;
     this.progress = progress;
+  }
+
+  /// Judges the codes of all the parts of an export as one file's. The last part takes the blame.
+  static void judgeTogether(List<Reading> parts) {
+    if (parts.stream().allMatch(part -> part.whole)) {
+      var all = new ChangeCodes();
+      parts.forEach(part -> all.addAll(part.codes));
+      try {
+        all.finish();
+      } catch (BadInput e) {
+        Reading last = parts.getLast();
+        last.problem = last.input.name() + " and the other parts: " + e.getMessage();
+        last.whole = false;
+      }
+    }
+  }
+
+  String exportName() {
+    return ListSigns.exportOf(input);
   }
 
   boolean isOfPipe() {
@@ -100,7 +129,9 @@ final class Reading {
     try {
       Input ready = verifiesFirst ? RowReader.verified(input.settled(), options) : input.settled();
       rows.streaming = ready.size() == Input.UNKNOWN_SIZE;
-      RowReader.read(ready, options, rows);
+      var schema = new Schema(ready, options, export.partitions());
+      RowReader.read(ready, schema, rows);
+      codes = schema.finish();
       return null;
     } catch (BadInput e) {
       String place = rows.position == 0 ? "" : ", %s %d".formatted(rows.unit, rows.position);
@@ -179,7 +210,7 @@ final class Reading {
 
     @Override
     public ListSigns listSigns() {
-      return listSigns;
+      return export.listSigns();
     }
 
     @Override

@@ -21,8 +21,7 @@ final class RowReader {
   private RowReader() {}
 
   /// Reads every row of an input into `sink`.
-  static void read(Input input, ReadOptions options, RowSink sink) throws IOException {
-    var schema = new Schema(input, options);
+  static void read(Input input, Schema schema, RowSink sink) throws IOException {
     try (Peeked in = Peeked.at(new Metered(input.open(sink::flush), sink), input)) {
       switch (in.format()) {
         case PARQUET -> ParquetRows.read(input, schema, sink);
@@ -34,7 +33,6 @@ final class RowReader {
         default -> readUnpacked(input, in, schema, sink);
       }
     }
-    schema.finish();
   }
 
   /// Looks through an input for damage that reading would find only after it had given wrong rows.

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 import reach.api.SegmentList;
 import reach.api.Selection;
@@ -187,6 +188,31 @@ class CommandsTest {
     Run run = run(new PlanCommand(), having("a/1", PLAN), "--exclude-file", file.toString());
     assertThat(run.code()).isOne();
     assertThat(run.err()).contains("name the columns");
+  }
+
+  @Test
+  void aDeletedChildWithASiblingIsOneId() throws IOException {
+    assertDeletingAChildAgainKeeps("Autos", "Autos|New");
+  }
+
+  @Test
+  @ExpectedToFail("a search shows only segments that have pairs")
+  void aDeletedOnlyChildIsOneId() throws IOException {
+    assertDeletingAChildAgainKeeps("Autos");
+  }
+
+  private void assertDeletingAChildAgainKeeps(String... live) throws IOException {
+    var segments = new TreeSet<>(List.of(live));
+    String list = Files.writeString(folder.resolve("ids"), "Autos|Used\n").toString();
+    Run run =
+        run(
+            new DeleteCommand(),
+            asked -> deletingTwoAtMost(segments, asked),
+            "--allow-unknown",
+            "--segment-file",
+            list);
+    assertThat(run.code()).as(run.err()).isZero();
+    assertThat(segments).containsExactly(live);
   }
 
   @Test

@@ -168,7 +168,25 @@ class ExportsTest {
   void aPartitionWithoutConsentIsRefused() throws IOException {
     write("consent=true/part-0.csv", "segment,household\na,h1\n");
     write("consent=false/part-0.csv", "segment,household\na,h2\n");
-    assertThat(Loaded.files(folder).refusal()).contains("--ignore-column \"consent");
+    assertThat(Loaded.files(folder).pairs()).isEmpty();
+    assertThat(Loaded.files(folder.resolve("consent=false")).refusal())
+        .contains("--ignore-column \"consent");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"type,ID,0", "flag,10,0", "grade,ABCD,4", "flag,012,3", "homeowner,01,2"})
+  void codesAreJudgedOverAllThePartsOfAnExport(String name, String codes, int pairs)
+      throws IOException {
+    for (int part = 0; part < codes.length(); part++) {
+      char code = codes.charAt(part);
+      write("by/%s=%s/part-0.csv".formatted(name, code), "segment,household\na,h" + part + "\n");
+      write(
+          "cut/part-" + part + ".csv",
+          "segment,household,%s\na,h%d,%s\n".formatted(name, part, code));
+    }
+    for (Path export : List.of(folder.resolve("by"), folder.resolve("cut"))) {
+      assertThat(Loaded.files(export).pairs()).hasSize(pairs);
+    }
   }
 
   @Test

@@ -2,16 +2,17 @@ package reach.load.row;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import reach.load.input.BadInput;
 
-/// Finds a column of one input that holds nothing but the letters with which a log of changes marks
-/// its rows, such as `I`, `U` and `D`. Grades and parties have a `D` too, but beside other letters.
-/// It also finds a [Flag] that ends some rows, or all.
-final class ChangeCodes {
+/// Finds a column of an input or an export that holds nothing but the letters with which a log of
+/// changes marks its rows, such as `I`, `U` and `D`. Grades and parties have a `D` too, but beside
+/// other letters. It also finds a [Flag] that ends some rows, or all.
+public final class ChangeCodes {
   /// Each set in the order of its characters.
   private static final Pattern OF_CHANGES = Pattern.compile("DIU?|DU|AC?DM?U?|CDR?U?|AR|\\+-");
 
@@ -23,6 +24,7 @@ final class ChangeCodes {
   private static final int ENOUGH_VALUES = 1000;
 
   private static final int MOST_COLUMNS = 1024;
+  private static final int MOST_CODES = 16;
 
   private final Map<String, Column> columns = new LinkedHashMap<>();
 
@@ -80,7 +82,26 @@ final class ChangeCodes {
     return column;
   }
 
-  void finish() {
+  /// Judges a column at once, given all the values that it has in the export.
+  void judgeWhole(String name, Set<String> values) {
+    Column column = columns.get(name);
+    if (column != null && values.size() <= MOST_CODES) {
+      values.forEach(column::note);
+      column.judge();
+    }
+  }
+
+  /// Adds what another part of the export has held, since each may have just one of the codes.
+  public void addAll(ChangeCodes part) {
+    part.columns.forEach(
+        (name, other) -> {
+          Column column = of(name, other.flag, other.refusal);
+          column.codes.addAll(other.codes);
+          column.hasOtherValues |= other.hasOtherValues;
+        });
+  }
+
+  public void finish() {
     columns.values().forEach(Column::judge);
   }
 }

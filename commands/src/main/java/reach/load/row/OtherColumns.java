@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import reach.load.input.BadInput;
@@ -81,7 +82,7 @@ public final class OtherColumns {
   private final List<String> names;
   private final List<String> ignored;
   private final boolean[] watched;
-  private final boolean erasing;
+  private final UnaryOperator<String> advice;
   private final Map<String, ChangeCodes.Column> codes = new HashMap<>();
 
   /// What [#checkField] has answered, by path.
@@ -95,10 +96,27 @@ public final class OtherColumns {
       boolean onlyAdds,
       ReadOptions options,
       ChangeCodes ofInput) {
+    this(
+        names,
+        used,
+        onlyAdds,
+        options.ignoredColumns,
+        ofInput,
+        path -> adviceOn(path, names, options));
+  }
+
+  /// @param advice says what to do about the column or field with a path
+  public OtherColumns(
+      List<String> names,
+      List<Integer> used,
+      boolean onlyAdds,
+      List<String> ignoredColumns,
+      ChangeCodes ofInput,
+      UnaryOperator<String> advice) {
     this.names = names;
-    erasing = options.erasing;
+    this.advice = advice;
     watched = new boolean[names.size()];
-    ignored = options.ignoredColumns.stream().map(Schema::plain).toList();
+    ignored = ignoredColumns.stream().map(Schema::plain).toList();
     for (int column = 0; column < watched.length; column++) {
       String name = names.get(column);
       watched[column] = !used.contains(column) && !ignored.contains(Schema.plain(name));
@@ -226,19 +244,21 @@ public final class OtherColumns {
   }
 
   private BadInput refusal(String path, String finding) {
+    return new BadInput(
+        "the column %s %s; %s"
+            .formatted(BadInput.quote(path.strip()), finding, advice.apply(path)));
+  }
+
+  private static String adviceOn(String path, List<String> names, ReadOptions options) {
     String name = BadInput.quote(path.strip());
-    if (erasing) {
-      return new BadInput(
-          "the column %s %s; if every row's household is to be erased, pass --ignore-column %s"
-              .formatted(name, finding, name));
+    if (options.erasing) {
+      return "if every row's household is to be erased, pass --ignore-column " + name;
     }
     String asOp =
         names.contains(path)
             ? "pass --op-column " + name
             : "give it a column of its own for --op-column";
-    return new BadInput(
-        ("the column %s %s; %s if it says add or remove, or keep only the rows that are meant, and"
-                + " then pass --ignore-column %s")
-            .formatted(name, finding, asOp, name));
+    return "%s if it says add or remove, or keep only the rows that are meant, and then pass --ignore-column %s"
+        .formatted(asOp, name);
   }
 }

@@ -9,13 +9,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reach.load.input.BadInput;
+import reach.load.input.Input;
 
 /// The Hive partitions among a file's folders, such as `segment=cars/`.
-final class Partitions {
+public final class Partitions {
   /// Folders that divide a partition by day, or that Hive adds.
   private static final Pattern SUBDIVISION =
       Pattern.compile(
@@ -40,6 +44,20 @@ final class Partitions {
     if (file != null && file.getParent() != null) {
       file.getParent().normalize().forEach(folder -> folders.add(folder.toString()));
     }
+  }
+
+  /// The values of each column among the folders of an export's parts.
+  public static Map<String, Set<String>> valuesIn(List<Input> parts) {
+    Map<String, Set<String>> all = new TreeMap<>();
+    for (Input part : parts) {
+      if (part instanceof Input.Stored file) {
+        new Partitions(file.path())
+            .values()
+            .forEach((name, value) -> all.computeIfAbsent(name, _ -> new TreeSet<>()).add(value));
+      }
+    }
+    all.values().forEach(values -> values.remove("__HIVE_DEFAULT_PARTITION__"));
+    return all;
   }
 
   Map<String, String> values() {

@@ -34,12 +34,19 @@ public final class Schema {
   private final Map<String, String> constants = new LinkedHashMap<>();
 
   private final Partitions partitions;
+  private final Map<String, Set<String>> exportPartitions;
   private final ChangeCodes changeCodes = new ChangeCodes();
 
   /// The columns that the input says it was partitioned by.
   private List<String> partitionedBy = List.of();
 
   public Schema(Input input, ReadOptions options) {
+    this(input, options, Map.of());
+  }
+
+  /// @param exportPartitions see [Partitions#valuesIn]
+  public Schema(Input input, ReadOptions options, Map<String, Set<String>> exportPartitions) {
+    this.exportPartitions = exportPartitions;
     this.options = options;
     householdName = plain(options.householdColumn == null ? "household" : options.householdColumn);
     Path path = input instanceof Input.Stored stored ? stored.path() : null;
@@ -104,6 +111,7 @@ public final class Schema {
     for (int constant = 0; constant < values.size(); constant++) {
       others.check(names.size() + constant, values.get(constant));
     }
+    exportPartitions.forEach(changeCodes::judgeWhole);
     return Optional.of(new IdColumns(segment, household, op, listed, names.size(), values, others));
   }
 
@@ -128,8 +136,9 @@ public final class Schema {
   }
 
   /// Judges what only all of the input's rows can show.
-  public void finish() {
+  public ChangeCodes finish() {
     changeCodes.finish();
+    return changeCodes;
   }
 
   private boolean isIgnored(String column) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 import reach.base.Refusal.BadRow;
 import reach.io.DetailCsv;
 import reach.load.input.BadInput;
+import reach.load.row.ChangeCodes;
+import reach.load.row.OtherColumns;
 import reach.load.row.Schema;
 import reach.load.text.SegmentSheet.Header;
 
@@ -38,6 +40,8 @@ public final class RateCard {
   private final int name;
   private final int cpm;
   private final Apostrophes apostrophes;
+  private final ChangeCodes codes = new ChangeCodes();
+  private final OtherColumns unread;
   private final Prices prices = new Prices();
 
   private RateCard(Header header, @Nullable Boolean keepsApostrophes) {
@@ -51,6 +55,14 @@ public final class RateCard {
     }
     apostrophes =
         new Apostrophes(keepsApostrophes == null ? null : !keepsApostrophes, isListing(header));
+    unread =
+        new OtherColumns(
+            header.names(),
+            List.of(segment, name, cpm),
+            /* onlyAdds= */ true,
+            List.of(),
+            codes,
+            _ -> "keep only the current rows, and remove that column");
   }
 
   /// Gives the valid rows to `sink`, and returns the first of the others.
@@ -83,6 +95,7 @@ public final class RateCard {
             }
           });
       card.apostrophes.finish();
+      card.codes.finish();
     } catch (BadInput fault) {
       refuse.accept(fault);
     }
@@ -153,6 +166,9 @@ public final class RateCard {
       throw new BadInput(
           "the name %s looks like a marker for a missing value; empty the cell to clear the name"
               .formatted(BadInput.quote(cells.get(name))));
+    }
+    for (int column = 0; column < cells.size(); column++) {
+      unread.check(column, cells.get(column));
     }
     var row =
         new DetailCsv.Row(
