@@ -109,6 +109,7 @@ final class VoterRole implements AutoCloseable {
     var losses = new LossRecorder(anyIncarnation, machine);
     GoneNodes gone = tracker.readGoneNodes();
     parts.own(new Loop(anyIncarnation.scheduler(), "gone-nodes")).start(gone::dropReturned);
+    parts.own(new Loop(anyIncarnation.scheduler(), "gone-news")).start(gone::learnFromVoters);
     CommitMarkQuery marks = tracker.markReader(() -> machine.layout().view(), gone);
     Runnable beforeLoss =
         () -> {

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.Collections;
+import reach.cluster.VoterSet;
 import reach.catalog.recovery.Witness;
 import reach.cluster.Member;
 import reach.runtime.Broadcast;
@@ -19,6 +21,7 @@ import reach.runtime.Timing;
 /// the new history, so a new era need not wait for them. Safe to share between threads.
 public final class GoneNodes {
   private static final String METHOD = "history.gone";
+  private static final String READ = "history.read-gone";
 
   /// @param history the one that the loss began. The record counts only once that has begun.
   private record Gone(String history, String node) {
@@ -34,11 +37,16 @@ public final class GoneNodes {
 
   private record Notice(List<String> histories, List<String> nodes) {}
 
+  private record Kept(List<Gone> nodes) {}
+
   private final Host host;
   private final Supplier<Membership> membership;
   private final Broadcast broadcast;
   private final FlagFiles files;
   private final Set<Gone> kept = ConcurrentHashMap.newKeySet();
+
+  /// The version of the voters of whom most have said what they keep.
+  private volatile long learntUnder = -1;
 
   /// @param host with the transport that reaches every node, whatever its incarnation
   GoneNodes(Host host, Supplier<Membership> membership) throws IOException {
@@ -48,6 +56,7 @@ public final class GoneNodes {
     files = FlagFiles.of(host, "gone");
     files.list().stream().map(Gone::parse).forEach(kept::add);
     host.serve(METHOD, Notice.class, this::keep);
+    host.serve(READ, Map.class, _ -> new Kept(List.copyOf(kept)));
   }
 
   /// Tells every voter that these histories begin without these nodes. One that does not hear it
@@ -63,6 +72,29 @@ public final class GoneNodes {
         .filter(gone -> gone.history.equals(own.history()) || own.ended().contains(gone.history))
         .map(Gone::node)
         .collect(toSet());
+  }
+
+  /// Takes over what most voters keep, for one that is new or has an empty disk. Fewer may all have
+  /// been down while a node was back. Call it regularly.
+  public Duration learnFromVoters() throws IOException {
+    VoterSet voters = host.voters().get();
+    if (voters.version() == learntUnder || !voters.includes(host.name())) {
+      return Timing.UPKEEP_PERIOD;
+    }
+    List<Member> others =
+        voters.seated().stream().filter(voter -> !voter.name().equals(host.name())).toList();
+    Map<String, Kept> answers = broadcast.call(others, READ, _ -> Map.of(), Kept.class);
+    List<Gone> named = answers.values().stream().flatMap(each -> each.nodes.stream()).toList();
+    int most = voters.seated().size() / 2 + 1;
+    for (Gone gone : named) {
+      if (Collections.frequency(named, gone) >= most) {
+        add(gone);
+      }
+    }
+    if (answers.size() >= Math.min(most, others.size())) {
+      learntUnder = voters.version();
+    }
+    return Timing.UPKEEP_PERIOD;
   }
 
   /// Drops those that answer again, since they may then get marks. Call it regularly.
@@ -91,13 +123,16 @@ public final class GoneNodes {
   private synchronized Map<String, String> keep(Notice notice) throws IOException {
     for (String history : notice.histories) {
       for (String node : notice.nodes) {
-        var gone = new Gone(history, node);
-        if (!kept.contains(gone)) {
-          files.add(gone.flag());
-          kept.add(gone);
-        }
+        add(new Gone(history, node));
       }
     }
     return Map.of();
+  }
+
+  private synchronized void add(Gone gone) throws IOException {
+    if (!kept.contains(gone)) {
+      files.add(gone.flag());
+      kept.add(gone);
+    }
   }
 }

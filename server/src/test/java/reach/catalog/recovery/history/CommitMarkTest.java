@@ -177,6 +177,33 @@ final class CommitMarkTest {
   }
 
   @Test
+  void aVoterThatMissedTheLossTakesOverTheGoneNodesThatMostVotersKeep() {
+    List<Member> nodes = nodes(3, 2, List.of(Role.LOG));
+    var forked = new Witness("n0", true, "fork", List.of("history"), ENTRY);
+    startVoterThatKeeps(nodes.get(1), "fork-n3", "fork-n4");
+    startVoterThatKeeps(nodes.get(2), "fork-n3");
+    GoneNodes gone = gone(host(nodes));
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              var _ = gone.learnFromVoters();
+              assertThat(gone.from(forked)).containsExactly("n3");
+            });
+    assertThat(gone(host(nodes)).from(forked)).as("after a restart").containsExactly("n3");
+  }
+
+  private void startVoterThatKeeps(Member voter, String... flags) {
+    NodeConfig own = host(List.of(voter), dir.resolve(voter.name())).config();
+    Host host = Host.of(own, network.join(voter.rpc()), new SimpleMeterRegistry());
+    for (String flag : flags) {
+      Uncheck.run(() -> FlagFiles.of(host, "gone").add(flag));
+    }
+    var _ = gone(host);
+  }
+
+  @Test
   void aNodeFollowsOnlyACatalogThatHoldsAllItHasSeen() {
     CommitMarkStore ahead = marks(0);
     ahead.see(new LogPosition(3, 10));
@@ -388,6 +415,10 @@ final class CommitMarkTest {
   }
 
   private Host host(List<Member> nodes) {
+    return host(nodes, dir);
+  }
+
+  private Host host(List<Member> nodes, Path folder) {
     var own =
         new NodeConfig(
             "test",
@@ -396,8 +427,8 @@ final class CommitMarkTest {
             config.sharding(),
             "",
             false,
-            dir.resolve("data"),
-            dir.resolve("secrets"),
+            folder.resolve("data"),
+            folder.resolve("secrets"),
             1,
             60);
     return Host.of(own, network.join(new Address("caller", 1)), new SimpleMeterRegistry());
