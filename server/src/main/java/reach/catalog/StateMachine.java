@@ -26,6 +26,13 @@ public interface StateMachine {
     return Set.of();
   }
 
+  /// The commands that the leader logs ahead of those that it has in hand, in the same entry. They
+  /// may tell what its clock shows, however long the others were on their way. Any thread may ask,
+  /// also during another call.
+  default List<byte[]> preface() {
+    return List.of();
+  }
+
   /// Says which [Era] committed the commands that follow.
   default void enter(long era) {}
 

@@ -14,8 +14,7 @@ import reach.runtime.Timing;
 import reach.wire.FormatLevel;
 
 /// Advances the catalog's time by what this node's monotonic clock measured. A step is capped, so a
-/// jump cannot expire a pin or end a block's commit window much too early. The wall clock only
-/// tells which tokens have expired, and each tick says that afresh.
+/// jump cannot expire a pin or end a block's commit window much too early.
 final class CatalogClock {
   static final Duration RECENT = Duration.ofSeconds(3);
 
@@ -36,24 +35,13 @@ final class CatalogClock {
   Progress tick(Deadline deadline) {
     long elapsed = (host.scheduler().clock().nanos() - seenAtNanos) / 1_000_000;
     long to = seenMillis + Math.min(elapsed, Timing.MAX_HEARTBEAT_GAP.toMillis());
-    var tick = new Command.Tick(seenMillis, to, host.config().pinSeconds(), tokensEndedMillis());
+    var tick = new Command.Tick(seenMillis, to, host.config().pinSeconds());
     Progress progress = manifest.submit(tick, deadline).progress();
     seenMillis = progress.timeMillis();
     seenAtNanos = host.scheduler().clock().nanos();
     seen.removeIf(old -> seenAtNanos - old.atNanos() >= ReplicaLag.LIMIT.toNanos());
     seen.add(new Seen(progress.snapshot(), seenAtNanos));
     return progress;
-  }
-
-  private @Nullable Long tokensEndedMillis() {
-    View view = manifest.layout().view();
-    return view.level() < FormatLevel.SECOND
-        ? null
-        : view.tokens().stream()
-            .filter(Token::hasExpired)
-            .map(Token::endMillis)
-            .max(Long::compare)
-            .orElse(null);
   }
 
   /// The oldest snapshot that a tick of the last few seconds saw.

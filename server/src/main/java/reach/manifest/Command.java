@@ -133,18 +133,13 @@ public sealed interface Command {
   /// monotonic clock, starting after it saw `fromMillis`. This expires pins and bars old blocks.
   ///
   /// @param pinSeconds the sender's own pin period, which holds until one is set for the cluster
-  /// @param tokensEndedMillis the latest end of a token that has expired by the sender's wall
-  ///   clock. Absent if none has, and below format level 8.
-  record Tick(
-      long fromMillis,
-      long toMillis,
-      int pinSeconds,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long tokensEndedMillis)
-      implements Command {
-    public Tick(long fromMillis, long toMillis, int pinSeconds) {
-      this(fromMillis, toMillis, pinSeconds, null);
-    }
-  }
+  record Tick(long fromMillis, long toMillis, int pinSeconds) implements Command {}
+
+  /// Says which tokens have expired by the leader's wall clock, until the next one says otherwise.
+  /// From format level 8 on.
+  ///
+  /// @param throughMillis the latest end that has passed, or 0
+  record EndTokens(long throughMillis) implements Command {}
 
   /// Voids all that a node has claimed so far, and gives it a new boot number for later claims. A
   /// node that is not a member joins. A copy of a request that was granted only tells the node's

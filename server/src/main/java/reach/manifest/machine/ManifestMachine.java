@@ -125,7 +125,7 @@ public final class ManifestMachine implements StateMachine {
   private Expiry expiry = Expiry.NONE;
   private @Nullable Integer pinSeconds;
 
-  /// That of the latest [Command.Tick].
+  /// That of the latest [Command.EndTokens].
   private @Nullable Long tokensEndedMillis;
 
   /// The blocks that changed only settings, while the cluster had nothing else.
@@ -190,6 +190,19 @@ public final class ManifestMachine implements StateMachine {
       }
     }
     return ids;
+  }
+
+  @Override
+  public synchronized List<byte[]> preface() {
+    long ended =
+        layout.view().tokens().stream()
+            .filter(Token::hasExpired)
+            .mapToLong(Token::endMillis)
+            .max()
+            .orElse(0);
+    return isRaised() && ended != Objects.requireNonNullElse(tokensEndedMillis, 0L)
+        ? List.of(Versioned.write(new Envelope(Long.MAX_VALUE, new Command.EndTokens(ended))))
+        : List.of();
   }
 
   @Override
@@ -407,14 +420,14 @@ public final class ManifestMachine implements StateMachine {
       case Command.ActivateSpec(int number, SketchSpec spec) -> {
         return Result.of(activate(number, spec, strict));
       }
-      case Command.Tick(long from, long to, int configured, var tokensEnded) -> {
+      case Command.Tick(long from, long to, int configured) -> {
         if (from == timeline.timeMillis() && to > from) {
-          tokensEndedMillis = tokensEnded;
           timeline = timeline.tick(to, log.snapshot(), pinSecondsNow(configured));
           log.advanceTime(to);
           requests.advanceTime(to);
         }
       }
+      case Command.EndTokens(long through) -> tokensEndedMillis = through;
       case Command.Boot boot -> {
         return Result.of(boot(boot));
       }

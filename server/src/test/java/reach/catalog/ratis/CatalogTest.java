@@ -1,5 +1,6 @@
 package reach.catalog.ratis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.catalog.ratis.Voters.soon;
@@ -45,6 +46,19 @@ final class CatalogTest {
       voters.write(1);
       voters.assertNothingLost();
       voters.assertRepaired(voters.all());
+    }
+  }
+
+  @Test
+  void theLeadersPrefaceComesBeforeACommandAndLeavesItItsOwnResult() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      for (String word : List.of("ping", "late")) {
+        byte[] command = word.getBytes(UTF_8);
+        assertThat(voters.client.submit(command, soon())).isEqualTo(command);
+      }
+
+      assertThat(ListMachine.parse(voters.client.submit(new byte[0], soon())))
+          .containsExactly("ping", "pong", "late");
     }
   }
 

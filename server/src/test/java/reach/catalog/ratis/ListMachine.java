@@ -28,6 +28,11 @@ final class ListMachine implements StateMachine {
   }
 
   @Override
+  public synchronized List<byte[]> preface() {
+    return words.contains("ping") ? List.of("pong".getBytes(UTF_8)) : List.of();
+  }
+
+  @Override
   public synchronized byte[] apply(byte[] command) {
     if (command.length == 0) {
       return save();

@@ -32,6 +32,7 @@ class BearerTest {
 
   @BeforeEach
   void issue() {
+    apply(new Command.Found("history"));
     apply(new Command.AddToken(machine.layout().view().version(), TOKEN));
   }
 
@@ -46,8 +47,8 @@ class BearerTest {
   }
 
   @Test
-  void itsBlockIsRejectedOnceATickSaysThatItHasExpired() {
-    apply(new Command.Tick(0, 1, 60, END_MILLIS));
+  void itsBlockIsRejectedOnceTheLeaderSaysThatItHasExpired() {
+    apply(new Command.EndTokens(END_MILLIS));
     machine.restore(machine.save());
 
     assertThat(apply(commit).verdicts())
@@ -56,14 +57,12 @@ class BearerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a tick tells the catalog the time of day",
-      withExceptions = AssertionError.class)
   void aCommitThatComesBeforeTheFirstTickAfterItsTokensEndIsRejected() {
     var ended = new Token("bob", Token.Role.PRODUCER, "02", null, new Token.Term(60, 1));
     apply(new Command.AddToken(machine.layout().view().version(), ended));
     var block = new Block(new BlockId(0, 2), 1, 100, List.of("n0"));
 
+    machine.preface().forEach(machine::apply);
     apply(new Command.Commit(block, List.of(ChangeRequest.PLAIN.sentWith(ended.sha256()))));
 
     assertThat(machine.progress().snapshot()).isZero();
@@ -71,8 +70,8 @@ class BearerTest {
 
   @Test
   void aLeaderWhoseClockRanAheadEndsNoTokenForGood() {
-    apply(new Command.Tick(0, 1, 60, END_MILLIS));
-    apply(new Command.Tick(1, 2, 60, END_MILLIS - 1));
+    apply(new Command.EndTokens(END_MILLIS));
+    machine.preface().forEach(machine::apply);
 
     assertThat(apply(commit).number()).isPositive();
   }
