@@ -6,12 +6,17 @@
 
 **Cause.** The catalog checked only that the token was not revoked. Its own time stands still while the cluster is down, so it cannot judge an end by the wall clock.
 
-**Fix.** Each of the leader's ticks gives the latest end that has passed, and the catalog refuses tokens up to that. The same case now gets 401, and saves nothing.
+**First fix.** Each of the leader's ticks gave the latest end that had passed, and the catalog refused tokens up to that. But nothing made the tick come before a commit that waited at a paused leader.
+With a lone voter paused from 0.7 s before a token's end until 0.5 s after, 3 of 10 batches were saved.
+
+**Fix.** The leader looks at its clock as it makes each entry, and puts `EndTokens` ahead of the entry's commands if the latest end has changed. Ticks no longer carry it. The same case saved 0 of 10, and a pause before the end still saved the batch.
 
 **Options that lost.** Revoking expired tokens would let one clock that runs ahead destroy them all. A check by the leader before it logs a command would also refuse the repeat of a commit that has been made.
 
-**What is left.** A commit is saved if it comes before the first tick after the token's end, as one that waits at a paused leader may. An independent test of the catalog showed that before the fix, with a pause until 2 s after the end. Its one run since got 401, but nothing makes the tick come first. It needs a time on each of Raft's entries.
+A time on every entry would say no more, and change the format of all.
 
-**Cost.** One field in a tick and in the checkpoint, at level 8.
+**Limit.** A change is judged when the leader logs it. Raft then still has to copy it, which no check can follow.
 
-**Tests.** `BearerTest`. Its case for what is left is expected to fail.
+**Cost.** One command, and one field in the checkpoint, at level 8. The leader goes through the tokens for each entry.
+
+**Tests.** `BearerTest`, and `CatalogTest.theLeadersPrefaceComesBeforeACommandAndLeavesItItsOwnResult`.

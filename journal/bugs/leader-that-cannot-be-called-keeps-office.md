@@ -24,7 +24,7 @@ The wait is now always the short one, so voters that all cannot call each other 
 voter and a broken link on the others would make all of them slow. Without deputies every node is asked, and not eight of each role. With them, the leader's own link to a node does not matter.
 Relaying heartbeats through a follower lost again: the node would count as alive, but a log node could still neither follow the log nor be audited. `deadNodesAndASingleBrokenLinkMoveNoLead` asserted the old behaviour, and now covers links that break for up to 10 s.
 
-**What is left.** If every voter misses some node, the leader's missed nodes count as dead. That was looked at again and kept: it only makes more copies, whereas a log node that counted as alive unaudited could lack its blocks unnoticed. A leader that took over from a slow one within the last five minutes, and was not quick in office for 30 s, keeps a few missed nodes until that time is up.
+**What was left.** If every voter missed some node, the leader's missed nodes counted as dead. So [heartbeats, polls and audits are now relayed](every-voter-misses-a-node.md) after all.
 
 **Cost.** Each voter makes one small call a second to every node, or about 30 where there are deputies. A large cut costs about 5 s and an election, and a small one that lasts 14 s costs an election.
 

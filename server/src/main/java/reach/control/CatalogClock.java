@@ -2,16 +2,12 @@ package reach.control;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.manifest.Command;
 import reach.manifest.Progress;
-import reach.manifest.Token;
-import reach.manifest.View;
 import reach.manifest.client.ManifestClient;
 import reach.runtime.Host;
 import reach.runtime.Timing;
-import reach.wire.FormatLevel;
 
 /// Advances the catalog's time by what this node's monotonic clock measured. A step is capped, so a
 /// jump cannot expire a pin or end a block's commit window much too early.

@@ -108,17 +108,18 @@ final class TailFollower implements AutoCloseable {
   /// At a leader that is paused, silence looks like an idle log. So the poll moves as soon as a
   /// heartbeat names another, and to that one alone, since the hedger would prefer the old.
   private BlockPage pollLeader(long after) {
-    LongPoll poll = longPoll(BlockPage.POLL_METHOD, Timing.LEADER_HEDGE_DELAY, after);
     while (true) {
       CompletableFuture<?> news = manifest.nextBulletin();
-      List<Member> voters = manifest.leaderFirst();
+      ManifestClient.Route route = manifest.routeToLeader(BlockPage.POLL_METHOD);
+      LongPoll poll = longPoll(route.method(), Timing.LEADER_HEDGE_DELAY, after);
+      List<Member> voters = route.voters();
       Member leader = voters.getFirst();
       boolean isNew = polledLeader != null && !polledLeader.equals(leader);
       polledLeader = leader;
       var servers = voters.stream().limit(isNew ? 1 : voters.size()).map(Member::rpc).toList();
       CompletableFuture<byte[]> reply = host.hedger().poll(() -> servers, poll);
       try {
-        while (!reply.isDone() && manifest.leaderFirst().getFirst().equals(leader)) {
+        while (!reply.isDone() && manifest.routeToLeader(BlockPage.POLL_METHOD).equals(route)) {
           host.scheduler().await(CompletableFuture.anyOf(reply, news), LongPoll.HOLD);
           news = manifest.nextBulletin();
         }

@@ -6,21 +6,25 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import reach.base.Deadline;
+import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Address;
 import reach.cluster.Member;
+import reach.wire.FormatLevel;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
 /// Calls many nodes, through their [Deputies] if they have any.
 ///
 /// Nodes that one deputy does not reach are left to the next. The caller then asks the rest itself:
-/// all if they are few, and otherwise those that both deputies keep failing to reach.
+/// all if they are few, and otherwise those that both deputies keep failing to reach. Without
+/// deputies, heartbeats take [Detours] around broken links.
 public final class Broadcast {
   /// The one method that is called again and again, so that a round can do without a late answer.
   public static final String HEARTBEAT = "control.heartbeat";
@@ -40,8 +44,13 @@ public final class Broadcast {
   @SuppressWarnings("ArrayRecordComponent") // never compared
   private record Call(String node, Address address, byte[] request) {}
 
+  private interface Route {
+    CompletableFuture<byte[]> send(Call call, String method, Deadline deadline);
+  }
+
   private final Host host;
   private final Deputies deputies;
+  private final Detours detours;
 
   /// How long deputies may fail to reach a node before the caller asks it itself.
   private final Duration trust;
@@ -57,6 +66,7 @@ public final class Broadcast {
   public Broadcast(Host host) {
     this.host = host;
     deputies = new Deputies(host.config());
+    detours = new Detours(host);
     // Nodes behind dead deputies must be reached well before they are given up.
     trust =
         Duration.ofMillis(
@@ -85,7 +95,13 @@ public final class Broadcast {
           .forEach(missing::remove);
     }
     replies.putAll(
-        gather(host, method, List.copyOf(missing.values()), timeout(missing.size()), silent));
+        gather(
+            host,
+            method,
+            List.copyOf(missing.values()),
+            timeout(missing.size()),
+            silent,
+            takesDetours(method) ? this::withDetour : directly(host)));
     var answers = new HashMap<String, T>();
     replies.forEach(
         (node, reply) -> {
@@ -127,12 +143,43 @@ public final class Broadcast {
     shares.forEach((to, share) -> calls.add(new Call(to.name(), to.rpc(), encode(method, share))));
     int largest = shares.values().stream().mapToInt(List::size).max().orElse(0);
     Map<String, byte[]> heard =
-        gather(host, RELAY, calls, timeout(largest).plus(RELAY_GRACE), silent);
+        gather(host, RELAY, calls, timeout(largest).plus(RELAY_GRACE), silent, directly(host));
     var replies = new HashMap<String, byte[]>();
-    for (byte[] reply : heard.values()) {
-      for (WireReader in = reader(reply); in.hasMore(); ) {
-        replies.put(in.readText(), in.readBytes());
-      }
+    heard.values().forEach(reply -> replies.putAll(decode(reply)));
+    return replies;
+  }
+
+  private static Route directly(Host host) {
+    return (call, method, deadline) ->
+        host.transport().call(call.address(), method, call.request(), deadline);
+  }
+
+  /// Before level 8, a log node that cannot call the leader would count as alive, and go unaudited.
+  private boolean takesDetours(String method) {
+    return method.equals(HEARTBEAT)
+        && deputies.all().isEmpty()
+        && FormatLevel.current() >= FormatLevel.SECOND;
+  }
+
+  private CompletableFuture<byte[]> withDetour(Call call, String method, Deadline deadline) {
+    return detours.race(
+        call.node(),
+        directly(host).send(call, method, deadline),
+        voter ->
+            host.transport()
+                .call(voter.rpc(), RELAY, encode(method, List.of(call)), deadline)
+                .thenApply(
+                    reply ->
+                        Optional.ofNullable(decode(reply).get(call.node()))
+                            .orElseThrow(
+                                () ->
+                                    new Refusal(Reason.UNAVAILABLE, call.node() + " is silent"))));
+  }
+
+  private static Map<String, byte[]> decode(byte[] relayed) {
+    var replies = new HashMap<String, byte[]>();
+    for (WireReader in = reader(relayed); in.hasMore(); ) {
+      replies.put(in.readText(), in.readBytes());
     }
     return replies;
   }
@@ -158,7 +205,7 @@ public final class Broadcast {
       calls.add(new Call(node, new Address(in.readText(), in.readInt(), node), in.readBytes()));
     }
     WireWriter out = writer();
-    gather(host, method, calls, timeout(calls.size()), silent)
+    gather(host, method, calls, timeout(calls.size()), silent, directly(host))
         .forEach(
             (node, reply) -> {
               out.writeText(node);
@@ -170,12 +217,16 @@ public final class Broadcast {
   /// @param silent the nodes that have answered no heartbeat since they missed one. They are still
   ///   called, but awaited only briefly, or one paused node would make all the others' news old.
   private static Map<String, byte[]> gather(
-      Host host, String method, List<Call> calls, Duration timeout, Set<String> silent) {
+      Host host,
+      String method,
+      List<Call> calls,
+      Duration timeout,
+      Set<String> silent,
+      Route route) {
     Deadline deadline = host.scheduler().after(timeout);
     var open = new LinkedHashMap<String, CompletableFuture<byte[]>>();
     for (Call call : calls) {
-      open.put(
-          call.node(), host.transport().call(call.address(), method, call.request(), deadline));
+      open.put(call.node(), route.send(call, method, deadline));
       if (open.size() % BURST == 0) {
         host.scheduler().pause(BETWEEN_BURSTS);
       }

@@ -10,9 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import reach.manifest.Block;
+import reach.manifest.BlockPage;
 import reach.manifest.Command;
 import reach.manifest.machine.ManifestMachine;
 import reach.runtime.Host;
@@ -26,10 +25,8 @@ class MembershipTest {
   private static final Shape FOUR_OF_EACH = new Shape(7, 3, 4, 4, 1, 2, 7);
 
   @Test
-  @ExpectedToFail(
-      value = "heartbeats do not go through another voter",
-      withExceptions = AssertionFailedError.class)
   void noNodeCountsAsDeadWhenEachVoterMissesAnother() {
+    FormatLevel.learn(FormatLevel.SECOND);
     var allAlive = new AtomicBoolean();
     play(
         FOUR_OF_EACH,
@@ -42,6 +39,35 @@ class MembershipTest {
           cluster.network.heal();
         });
     assertThat(allAlive.get()).isTrue();
+  }
+
+  @Test
+  void aLogNodeThatTheLeaderMissesFollowsTheLogAndIsAuditedUntilItDies() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    play(
+        new Shape(7, 3, 4, 3, 1, 2, 7),
+        cluster -> {
+          SimNode missed = cluster.node("n3");
+          cluster.await("a block", () -> !files(missed, SimNode.LOG).isEmpty());
+          cluster.network.cut(cluster.raft.leader().toString(), "n3");
+          cluster.network.cut("n3", cluster.raft.leader().toString());
+          var blocks = files(missed, SimNode.LOG);
+
+          cluster.passSeconds(3 * Cluster.DEAD_SECONDS);
+
+          assertThat(cluster.status().nodes()).allMatch(node -> node.alive());
+          assertThat(files(missed, SimNode.LOG)).doesNotContainAnyElementsOf(blocks);
+          assertThat(cluster.network.calls(BlockPage.POLL_METHOD + "-relayed")).isPositive();
+
+          missed.kill();
+          cluster.await("its death", () -> !cluster.status().nodes().get(3).alive());
+          cluster.network.heal();
+          missed.start();
+          cluster.awaitHealthy();
+          int detours = cluster.network.calls("broadcast.relay");
+          cluster.passSeconds(5);
+          assertThat(cluster.network.calls("broadcast.relay")).isEqualTo(detours);
+        });
   }
 
   @Test

@@ -6,6 +6,8 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.manifest.Audit;
+import reach.manifest.BlockPage;
 import reach.manifest.Bulletin;
 import reach.manifest.ClusterStatus;
 import reach.runtime.Deputies;
@@ -14,13 +16,18 @@ import reach.runtime.Host;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
-/// Brings the leader's [Bulletin] to a gateway that its heartbeats do not reach. Such a gateway can
-/// still commit through a follower, but acknowledges no batch without a bulletin.
+/// Serves nodes that are cut off from the leader alone. It brings the leader's [Bulletin] to a
+/// gateway, which can still commit through a follower but acknowledges no batch without one. And it
+/// passes on the calls by which nodes follow the log and are audited.
 public final class LeaderRelay {
   /// As [ClusterStatus#METHOD], at a voter that need not lead.
   static final String STATUS = "manifest.relay-status";
 
   private static final String BULLETIN = "manifest.relay-bulletin";
+
+  /// The methods that have a [#relayed] form, from format level 8 on.
+  static final List<String> METHODS =
+      List.of(BlockPage.METHOD, BlockPage.POLL_METHOD, Audit.METHOD);
 
   private final Host host;
   private final ManifestClient manifest;
@@ -50,7 +57,21 @@ public final class LeaderRelay {
         .serve(
             STATUS,
             (request, deadline) -> manifest.askLeader(ClusterStatus.METHOD, request, deadline));
+    for (String method : METHODS) {
+      host.transport()
+          .serve(
+              relayed(method),
+              (request, deadline) -> {
+                Member leader = manifest.leaderFirst().getFirst();
+                var reply = host.transport().call(leader.rpc(), method, request, deadline);
+                return host.scheduler().get(reply, deadline, leader.name());
+              });
+    }
     return new LeaderRelay(host, manifest);
+  }
+
+  static String relayed(String method) {
+    return method + "-relayed";
   }
 
   /// Call it regularly. It does nothing while heartbeats arrive.

@@ -94,6 +94,7 @@ public final class ManifestClient implements ManifestReader {
   private volatile Deadline bulletinExpiry;
   private volatile Deadline heartbeatDue;
   private volatile boolean hadHeartbeat;
+  private volatile boolean cutOffFromLeader;
   private volatile Deadline tokensExpiry;
   private volatile Deadline contactExpiry;
   private volatile long leaderHeardNanos;
@@ -391,8 +392,26 @@ public final class ManifestClient implements ManifestReader {
 
   /// Calls a method that only the catalog's leader answers. It refuses if every voter does.
   public byte[] askLeader(String method, byte[] request, Deadline deadline) {
+    Route route = routeToLeader(method);
     return hedger.callOne(
-        leaderFirst(), new Hedger.Call(method, request, Timing.LEADER_HEDGE_DELAY, deadline));
+        route.voters(),
+        new Hedger.Call(route.method(), request, Timing.LEADER_HEDGE_DELAY, deadline));
+  }
+
+  /// Whom to call, in order, and with which method.
+  public record Route(List<Member> voters, String method) {}
+
+  /// Goes through the other voters while this node gets a leader's heartbeats, and cannot call it.
+  public Route routeToLeader(String method) {
+    List<Member> all = leaderFirst();
+    boolean relayed =
+        cutOffFromLeader
+            && all.size() > 1
+            && LeaderRelay.METHODS.contains(method)
+            && FormatLevel.current() >= FormatLevel.SECOND;
+    return relayed
+        ? new Route(all.subList(1, all.size()), LeaderRelay.relayed(method))
+        : new Route(all, method);
   }
 
   /// Has the leader run a round of heartbeats.
@@ -421,7 +440,13 @@ public final class ManifestClient implements ManifestReader {
       noteContact();
     }
     learn(news.progress(), Optional.empty());
+    List<Member> missed =
+        voters.all().stream()
+            .filter(voter -> voter.name().equals(news.leader()) && hedger.isUnreachable(voter))
+            .toList();
+    missed.forEach(leader -> hedger.pingRarely(leader.rpc()));
     synchronized (this) {
+      cutOffFromLeader = !missed.isEmpty();
       take(news);
       heartbeatDue = scheduler.after(longestSilence().dividedBy(2));
       hadHeartbeat = true;

@@ -4,15 +4,15 @@ import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.Collections;
-import reach.cluster.VoterSet;
 import reach.catalog.recovery.Witness;
 import reach.cluster.Member;
+import reach.cluster.VoterSet;
 import reach.runtime.Broadcast;
 import reach.runtime.Host;
 import reach.runtime.Timing;
