@@ -126,13 +126,18 @@ record IdLists(ReachClient client, When when) {
                 .filter(line -> !line.written().equals(line.bare()))
                 .flatMap(
                     line ->
-                        line.hasMore()
+                        line.hasMore() || line.isListed()
                             ? Stream.of(line.written(), line.bare())
                             : Stream.of(line.written())));
     return lines.stream().map(line -> meant(line, existing)).toList();
   }
 
   private String meant(Line line, Set<String> existing) {
+    if (line.isListed()
+        && line.written().equals("'" + line.bare())
+        && existing.contains(line.bare())) {
+      return line.bare();
+    }
     if (existing.contains(line.written())) {
       return line.written();
     }

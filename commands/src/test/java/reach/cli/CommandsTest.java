@@ -191,6 +191,19 @@ class CommandsTest {
   }
 
   @Test
+  void aListingsApostropheIsAGuardThoughAnotherSegmentHasIt() throws IOException {
+    var segments = new TreeSet<>(List.of("'80s fans", "80s fans"));
+    Path list =
+        Files.writeString(folder.resolve("ids"), "segment,size,name,cpm\n\"'80s fans\",1,,\n");
+    run(
+        new DeleteCommand(),
+        asked -> deletingTwoAtMost(segments, asked),
+        "--segment-file",
+        list.toString());
+    assertThat(segments).containsExactly("'80s fans");
+  }
+
+  @Test
   void aDeletedChildWithASiblingIsOneId() throws IOException {
     assertDeletingAChildAgainKeeps("Autos", "Autos|New");
   }

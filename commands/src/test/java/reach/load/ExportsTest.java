@@ -189,6 +189,26 @@ class ExportsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"segment\":\"a\",\"household\":\"h1\",\"#\":{\"valid\":0}}\n",
+        "segment,household,#.valid\na,h1,false\n",
+        "segment,household,#\na,h1,{'valid': false}\n"
+      })
+  void aNestedFlagEndsRowsUnlessItsParentIsItsSubject(String text) {
+    assertThat(Loaded.text(text.replace("#", "meta")).refusal())
+        .contains("--ignore-column \"meta.valid");
+    assertThat(Loaded.text(text.replace("#", "address")).saved()).hasSize(1);
+  }
+
+  @Test
+  void aSegmentNamedNoneIsNotDroppedWhereASeparatorKeepsNamesWhole() {
+    String text = "household,segment\nh1,Cat|Dog\nh2,None\n";
+    assertThat(Loaded.text(text, "--list-separator=^").refusal()).contains("--allow-segment");
+    assertThat(Loaded.text(text, "--list-separator=^", "--allow-segment=None").saved()).hasSize(2);
+  }
+
   @Test
   void aColumnOfChangeCodesIsRefusedWhateverItsName() {
     assertThat(Loaded.text("segment,household,chg\na,h1,I\na,h2,D\n").refusal())

@@ -14,7 +14,8 @@ enum Flag {
 
   private static final Pattern NAME =
       Pattern.compile(
-          "(is|has|row|record)?(flag|flg|ind|indicator|status"
+          "(meta(data)?|attributes|properties|props|data|payload|flags|privacy)?"
+              + "(is|has|row|record)?(flag|flg|ind|indicator|status"
               + "|(?<keeps>valid|enabled|live|keep|present|included?|in(segment|audience|list)|membership"
               + "|eligible|qualified|subscribed|consent(ed|given|status)?|opt(ed)?in)"
               + "|(?<ends>disabled|excluded?|ended|exited|left|dropped|cancell?ed|archived|revoked|void(ed)?))"

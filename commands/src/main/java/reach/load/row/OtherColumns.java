@@ -82,6 +82,8 @@ public final class OtherColumns {
   private final List<String> names;
   private final List<String> ignored;
   private final boolean[] watched;
+  private final boolean onlyAdds;
+  private final ChangeCodes ofInput;
   private final UnaryOperator<String> advice;
   private final Map<String, ChangeCodes.Column> codes = new HashMap<>();
 
@@ -115,6 +117,8 @@ public final class OtherColumns {
       UnaryOperator<String> advice) {
     this.names = names;
     this.advice = advice;
+    this.onlyAdds = onlyAdds;
+    this.ofInput = ofInput;
     watched = new boolean[names.size()];
     ignored = ignoredColumns.stream().map(Schema::plain).toList();
     for (int column = 0; column < watched.length; column++) {
@@ -126,11 +130,15 @@ public final class OtherColumns {
         throw refusal(name, MAY_CHANGE);
       }
       if (watched[column]) {
-        // A list of those to take out may well say that none of them consents.
-        Flag flag = onlyAdds || !isFlag(name) ? Flag.named(name) : Flag.EITHER;
-        codes.put(name, ofInput.of(name, flag, finding -> refusal(name, finding)));
+        watchCodes(name);
       }
     }
+  }
+
+  private void watchCodes(String path) {
+    // A list of those to take out may well say that none of them consents.
+    Flag flag = onlyAdds || !isFlag(path) ? Flag.named(path) : Flag.EITHER;
+    codes.put(path, ofInput.of(path, flag, finding -> refusal(path, finding)));
   }
 
   /// Whether [#check] looks at this column's values.
@@ -161,6 +169,9 @@ public final class OtherColumns {
           if (isChanging(name)) {
             throw refusal(path, MAY_CHANGE);
           }
+          if (isFlag(path)) {
+            watchCodes(path);
+          }
           return Optional.of(path);
         });
   }
@@ -168,6 +179,10 @@ public final class OtherColumns {
   /// Checks a value of a watched column or field.
   public void checkValue(String path, String value) {
     checkValue(path, value, MOST_LEVELS);
+    noteCode(path, value);
+  }
+
+  private void noteCode(String path, String value) {
     ChangeCodes.Column column = codes.get(path);
     if (column != null) {
       column.note(value.trim());
@@ -234,6 +249,9 @@ public final class OtherColumns {
         field = checkField(path, word);
       } else if (field.isPresent()) {
         checkValue(field.get(), word, levels);
+        if (!field.get().equals(path)) {
+          noteCode(field.get(), word);
+        }
       }
     }
   }

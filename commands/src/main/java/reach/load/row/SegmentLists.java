@@ -126,8 +126,11 @@ public final class SegmentLists {
     return BracketList.opens(bare) ? bracketed(inBrackets(cell, bare)) : checked(plain(cell, bare));
   }
 
-  private static boolean isNoList(String cell) {
-    return cell.length() <= "{NULL}".length() && NO_LIST.matcher(cell).matches();
+  /// A separator may have been chosen to keep names whole, and `None` may be one of those.
+  private boolean isNoList(String cell) {
+    return cell.length() <= "{NULL}".length()
+        && NO_LIST.matcher(cell).matches()
+        && !(chosen && cell.equals("None"));
   }
 
   /// Takes the items of a list in brackets. Some writers leave those off a list of one, and the

@@ -183,7 +183,7 @@ public final class JsonRows {
   }
 
   private static void check(OtherColumns others, String path, JsonNode node) {
-    if (node.isString() || node.isBoolean()) {
+    if (node.isString() || node.isBoolean() || node.isInt()) {
       others.checkValue(path, node.asString());
     } else if (node.isArray()) {
       node.forEach(item -> check(others, path, item));

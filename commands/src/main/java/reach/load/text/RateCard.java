@@ -39,6 +39,7 @@ public final class RateCard {
   private final int segment;
   private final int name;
   private final int cpm;
+  private final int currency;
   private final Apostrophes apostrophes;
   private final ChangeCodes codes = new ChangeCodes();
   private final OtherColumns unread;
@@ -49,6 +50,7 @@ public final class RateCard {
     segment = header.segment();
     name = header.column(RateCard::namesName);
     cpm = header.column(RateCard::namesCpm);
+    currency = header.column(column -> Schema.plain(column).matches("(cpm)?currency(code)?|ccy"));
     Matcher priced = CPM.matcher(cpm == ABSENT ? "" : Schema.plain(header.names().get(cpm)));
     if (priced.matches() && priced.group(1) != null) {
       var _ = prices.takeCurrency(priced.group(1).toUpperCase(Locale.ROOT));
@@ -169,6 +171,12 @@ public final class RateCard {
     }
     for (int column = 0; column < cells.size(); column++) {
       unread.check(column, cells.get(column));
+    }
+    if (cpm != ABSENT
+        && currency != ABSENT
+        && !cells.get(cpm).isBlank()
+        && !cells.get(currency).isBlank()) {
+      var _ = prices.takeCurrency(cells.get(currency).strip().toUpperCase(Locale.ROOT));
     }
     var row =
         new DetailCsv.Row(

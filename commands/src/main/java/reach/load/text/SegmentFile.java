@@ -31,6 +31,10 @@ public final class SegmentFile {
   private static final Pattern CELLS =
       Pattern.compile("(?s)(\\h*\"(?:[^\"]|\"\")*+\" *|[^,\t;|]*)(?:[,\t;|](.*))?");
 
+  /// How the headers of `segments`, `count` and `plan` start.
+  private static final Pattern LISTING =
+      Pattern.compile("segment,size,(name,cpm|in_target)|rank,segment,size,gain");
+
   private static final Pattern EMPTY_CELLS = Pattern.compile("(?:[,;|\\h]|\"\")*+");
 
   /// One ID. Only the cluster can tell which spelling is meant, since a segment may have either.
@@ -38,7 +42,12 @@ public final class SegmentFile {
   /// @param bare without what a spreadsheet or `plan --csv` adds: blanks, empty cells, quotes, and
   ///   the apostrophe that keeps it text
   /// @param hasMore whether the bare ID is just the first of several cells
-  public record Line(String written, String bare, boolean hasMore) {
+  /// @param isListed whether a command seems to have written it, and so guarded every such ID
+  public record Line(String written, String bare, boolean hasMore, boolean isListed) {
+    private Line(String written, String bare, boolean hasMore) {
+      this(written, bare, hasMore, /* isListed= */ false);
+    }
+
     public static Line of(String written) {
       Matcher cells = CELLS.matcher(written);
       if (!cells.matches()) {
@@ -112,12 +121,15 @@ public final class SegmentFile {
                 .formatted(BadInput.quote(name)));
       }
     }
+    boolean isListing = LISTING.matcher(String.join(",", header.names())).lookingAt();
     sheet.readRows(
         header,
         cells -> {
           header.checkWidth(cells);
           String id = cells.get(segment);
-          add(new Line(id, Apostrophes.unguarded(Ids.unpadded(id)), false));
+          add(
+              new Line(
+                  id, Apostrophes.unguarded(Ids.unpadded(id)), /* hasMore= */ false, isListing));
           if (segment == cells.size() - 1) {
             end.noteId(id);
           }

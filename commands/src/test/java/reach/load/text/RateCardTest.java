@@ -87,6 +87,7 @@ class RateCardTest {
           segment,name,cpm,valid_to~a,x,1,2025    @ only the current rows
           segment,name,cpm,state~a,x,1,Expired    @ only the current rows
           segment,name,cpm,flag~a,x,8,1~a,x,2,0   @ only the current rows
+          segment,name,cpm,ccy~a,,2,USD~b,,9,JPY  @ one currency
           segment,name,price~a,x,1                @ may hold the cpm
           a,x,1~segment,name,cpm~b,x,1            @ header is below it
           segment,name,cpm~a,'18-22 Kia,1~b,24,1  @ --no-apostrophes
