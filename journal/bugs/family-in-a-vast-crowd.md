@@ -28,9 +28,16 @@ A pool of at least 50,000 segments, with a mean size of half the picks' and unde
 
 **Test.** `VastCrowdTest.familyIsFoundByATrial`, which got 94.4%.
 
+## Other segments cancelled the trial
+
+An independent test of that fix got 92% among 90,000 like segments, once the pool also had 135,000 tiny ones, or the plan included a large one. The first lowered the pool's mean size, and the second raised the picks'.
+My first rule asked for 25,000 segments with half the size of the median pick. Picks in a narrow target are small, so that doubled the pairs of gentle data in `WorkTest`.
+The old rule stays, and it is now also enough that 25,000 have half the size of both the plan's own picks and the largest candidates. `MixedCrowdTest` has both cases.
+
 ## Still open
 
 A larger crowd gets no trial, and wide lists may have made its misses more frequent. Plans on 200M such pairs already wait nearly 30 s, so neither a trial nor more screens fit.
 `VastCrowdTest.familyIsFoundWhereATrialIsTooDear` is expected to fail.
 
 The next thing to try is to race only a plan that shows a sign of a family: its screens' gains grow, or many of its picks share no household where chance would have them overlap.
+A trial on a share of the circle [failed for far larger segments](hidden-family-gets-under-95.md#a-failed-try-at-a-trial-on-a-share-of-the-circle), and was not tried here. Segments of 130 households leave no share that is both small and telling.

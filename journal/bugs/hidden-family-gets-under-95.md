@@ -69,3 +69,16 @@ The crowd has only segments of about the picks' size, so it lacked the later ban
 The change was undone. `HardCatalogTest.familyThatShrinksOutOfItsCrowdIsFoundByATrial` gets 87.3% with it.
 Also asking that the challenge read every segment larger than the last gain passed the tester's 120 plans. That was not kept: it too rests only on the catalogs tried, while a trial counts.
 All seven limits, and most of the rise in `WorkTest`'s budgets, are the price of finding families.
+
+## A failed try at a trial on a share of the circle
+
+A trial on a sample would cost the same on any crowd. I simulated it on the test's catalog at eight times the size, which is 40M pairs: greedy on every segment, with five samples for each figure.
+
+| share of the households | 2% | 10% | 25% | 50% | 90% |
+|---|---|---|---|---|---|
+| best quality | 92.3% | 92.5% | 92.8% | 92.9% | 93.7% |
+| the same, with exact sizes less sampled overlaps | 92.3% | 92.7% | 92.9% | 93.3% | 100% |
+
+Each band leads the best of the crowd by under one deviation of its exact overlap. A sample's noise is as large until nearly everyone is read, however large the segments are.
+
+Probing the largest segments, and not only the picks, might pass the test for nothing, since its first bands are the largest. I did not build that, as a few households outside the target would undo it.

@@ -93,10 +93,7 @@ public final class Race {
   /// poorer one would bring most of the pool into the heat.
   private static final double NEAR = 0.7;
 
-  /// A group is asked about this many pairs at most, which takes it under a second, and about this
-  /// many households, for each of which it holds two bytes.
-  private static final double PAIRS_PER_CALL = 50_000_000;
-
+  /// A group is asked about this many households at most, for each of which it holds two bytes.
   private static final double HOUSEHOLDS_PER_CALL = 8_000_000;
 
   /// Hubs add counts up as `int`s, which this many households cannot overflow.
@@ -163,12 +160,22 @@ public final class Race {
     return affordable && !isProved(plan) ? follow(plan, Proof.PROMISED) : plan;
   }
 
-  /// Whether the pool has more segments than other trials may list, with a mean size of half the
-  /// picks'. No sample shows a family there, as each member leads only once the last is picked.
+  /// Whether the pool has more segments than other trials may list, of about the picks' size. No
+  /// sample shows a family there, as each member leads only once the last is picked. Tiny segments
+  /// may lower the mean, so it is enough that half as many are also like the pool's largest.
   private boolean isVastCrowd(Outcome plan) {
-    double count = (double) problem.pool().count();
-    return RACER_COST * count >= (double) context.budgets.trialPairs()
-        && 2 * problem.pool().pairsAtMost() / count >= sizeOf(plan.picks()) / plan.picks().length;
+    Candidates pool = problem.pool();
+    double many = (double) context.budgets.trialPairs() / RACER_COST;
+    int[] own = SegmentLists.without(plan.picks(), problem.include());
+    int[] largest = SegmentLists.first(pool.largest(), problem.slots());
+    double like = Math.max(meanSize(own), meanSize(largest)) / 2;
+    return (double) pool.count() >= many
+        && (2 * pool.pairsAtMost() / (double) pool.count() >= meanSize(plan.picks())
+            || pool.largerThan(like).map(some -> some.length >= many / 2).orElse(true));
+  }
+
+  private double meanSize(int[] segments) {
+    return sizeOf(segments) / Math.max(1, segments.length);
   }
 
   /// The plan if it reaches `share` of what greedy does, and otherwise greedy's picks.
@@ -406,7 +413,7 @@ public final class Race {
     // Each part looks up every list again, so only the pairs are worth spreading.
     double pairs = Math.min(sizeOf(question.draft()) + sizeOf(question.others()), costOfRows());
     double parts =
-        Math.max(pairs / groups / PAIRS_PER_CALL, (double) problem.population() / atOnce);
+        Math.max(pairs / groups / Source.PAIRS_PER_CALL, (double) problem.population() / atOnce);
     return context.source.shares(question, (int) (parts * question.arc().rate()) + 1, isLong);
   }
 
