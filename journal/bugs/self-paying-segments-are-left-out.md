@@ -13,12 +13,13 @@ Thousands won back as much or more, so most of those that cost nothing were cut 
 
 ## What that fix missed
 
-An independent test of it found the first two, and a variation of its test the third.
+An independent test of it found the first two, and a random plan with 90%. Variations of those gave the others.
 
 | catalog | quality | cause | fix |
 |---|---|---|---|
 | 14,000 undercutters win back more | 65% | Only 10,000 were looked at. | `Undercutters` takes the size of each one that the screen showed. The gateway's table usually has them, so that scans nothing. |
 | A second included segment is cheap | 58% | Each household was taken to pay the highest included price. | The screen also shows the cheaper included segments, and so what each sampled household pays. |
 | The target holds every candidate whole | 65% | Gains were guessed as a fair share of the size, so thousands of large segments seemed to pay for themselves. | The screen of the target, which is made anyway, names them too. |
+| 100,000 random segments, in a target | 93% | Probably the largest that pay for themselves hold the same few households, which are won back only once. | The list has eight more for each slot, up to 8,000. Those that win back half of their cost fill it up. That scans 3% more there. |
 
-`SelfPayingTest` has all three.
+`SelfPayingTest` has all four.

@@ -5,6 +5,7 @@ import static reach.plan.SetSystem.some;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,33 @@ class SelfPayingTest {
     }
     addOthers();
     expectThePromise(Ask.plan(200).including("dear@5000", "mid@600"), 22);
+  }
+
+  /// The largest of them hold the same few households, whose cost can be won back only once.
+  @Test
+  void soTheyDoWhereTheyCompeteForTheSameSavings() throws IOException {
+    var random = new Random(1);
+    int homes = data.fresh(60_000).length;
+    for (int price : new int[] {500, 700, 1_000, 1_500}) {
+      data.add(
+          "dear@" + price, random.doubles(1_000).mapToInt(x -> (int) (homes * x * x)).toArray());
+    }
+    for (int i = 0; i < 100_000; i++) {
+      int skew = 1 + i % 2;
+      String id = "x/" + i + "@" + (250 << random.nextInt(3));
+      int size = (int) Math.exp(2.8 + 0.8 * random.nextGaussian()) + 1;
+      data.add(id, random.doubles(size).mapToInt(x -> (int) (homes * Math.pow(x, skew))).toArray());
+    }
+    data.add("half", IntStream.range(0, homes / 2).map(i -> 2 * i).toArray());
+    PairSource source = data.source();
+    try (Lab lab = new Lab(source, dir)) {
+      PricedLab priced = PricedLab.byIds(lab, source);
+      Pricing pricing = Pricing.ofImpressions(1_000).withBilling(Billing.LOWEST);
+      Ask included = Ask.plan(1).including("dear@1500").allOf("half").priced(pricing);
+      BigDecimal budget = priced.plan(included.request()).cost().multiply(new BigDecimal("1.03"));
+      Ask ask = Ask.plan(300).including("dear@1500").allOf("half");
+      priced.score(ask.priced(pricing.withBudget(budget)).request()).expectThePromise("the plan");
+    }
   }
 
   private void addSegments(int large) {

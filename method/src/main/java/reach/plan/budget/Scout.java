@@ -52,6 +52,12 @@ final class Scout {
 
   private static final int SEARCHED_BESIDES = 2_500;
 
+  /// Segments that pay for themselves compete for the same savings, so a list has this many more of
+  /// them for each slot, up to so many slots.
+  private static final int SELF_PAYING_PER_SLOT = 8;
+
+  private static final int MANY_SLOTS = 1_000;
+
   /// Related segments overlap more than a forecast has it, and so leave money for dearer ones.
   private static final double OVERLAPPING = 1.2;
 
@@ -269,8 +275,10 @@ final class Scout {
     return SegmentLists.join(chosen, enoughOf(undercutters.selfPayingBySize(others, share)));
   }
 
-  private int[] enoughOf(Ranking byGain) {
-    return byGain.best((int) (LISTED_PER_SLOT * problem.slots()));
+  private int[] enoughOf(Ranking selfPaying) {
+    return selfPaying.best(
+        SELF_PAYING_PER_SLOT * Math.min(problem.slots(), MANY_SLOTS)
+            + (int) (LISTED_PER_SLOT * problem.slots()));
   }
 
   /// What a search picks on a screen's own sample, of far more segments than a list could have.

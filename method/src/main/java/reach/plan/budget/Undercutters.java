@@ -20,6 +20,9 @@ final class Undercutters {
   /// So many columns are copied out of a screen at a time.
   private static final int PAGE = 100_000;
 
+  /// A segment nearly pays for itself if it wins back this share of its cost.
+  private static final double NEARLY = 0.5;
+
   private final Context context;
   private final Prices prices;
   private final Offers offers;
@@ -101,15 +104,18 @@ final class Undercutters {
         some, place -> seen.households()[place] - (withIncluded ? held(some[place]) : 0));
   }
 
+  /// Those that nearly pay for themselves come last, by what a household costs. They fit once the
+  /// others have won back more than they cost.
   private Ranking selfPaying(int[] some, IntToDoubleFunction gainAt) {
-    Ranking byGain = context.ranking();
+    Ranking ranking = context.ranking();
     for (int place = 0; place < some.length; place++) {
       double gain = gainAt.applyAsDouble(place);
       double savings = saved(some[place]);
-      if (gain > 0 && savings > 0 && gain * prices.of(some[place]) <= savings) {
-        byGain.add(some[place], gain, 0);
+      double cost = gain * prices.of(some[place]);
+      if (gain > 0 && savings > 0 && savings >= NEARLY * cost) {
+        ranking.add(some[place], savings >= cost ? gain : (savings - cost) / gain, 0);
       }
     }
-    return byGain;
+    return ranking;
   }
 }
