@@ -17,6 +17,7 @@ with 4 gateways, and 100 minutes with 40. That holds only for batches: requests 
 **Still open.** A longer rest would break the 3 s that a dead node may add to a wait. So only a log that voters keep on disk would last until the disks fill.
 
 **Options that lost,** none built. A higher bound only moves the day, and costs every voter heap, and the leader time in each round. Truncating past the replica that is down would leave acknowledged batches on two disks.
+Sending all small batches through one gateway would make 40 last as long as one, which is two days, and no longer.
 A log on disk also needs audits in pages, rounds that do not read the whole log, and log nodes that join small files, which is a new design for a fault that loses nothing.
 
 **A higher bound was then measured,** with a `BlockLog` alone in a voter's heap of 1 GiB, and three log nodes that hold every block. One run each, on a busy machine:
