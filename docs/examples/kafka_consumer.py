@@ -230,7 +230,7 @@ class Group:
         if set(kafkas["signs"]).intersection(self.signs_of_kafka()):
             cause = "Kafka has dropped the group's offsets: the topic was made again, or nobody read it for a week"
             self.accept("reset", lows, cause)
-        if kafkas["withheld"] and self.cluster not in self.earlier_groups():
+        if kafkas["withheld"] and not self.options.go_on_from and self.cluster not in self.earlier_groups():
             cause = f"the group {self.name} has no offsets, though it has read with a token of other prefixes"
             self.accept("reset", lows, f"{cause}. If that was another topic, give this one a --group of its own")
         signs = set(self.reach.feed(self.messages_feed)["signs"])

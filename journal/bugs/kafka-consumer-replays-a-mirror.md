@@ -12,7 +12,7 @@
 
 **Failed try.** At first one feed was named by the group's first part and the topic. A second test found that it outlived an accepted loss, and so refused `--go-on-from`, that it missed a renamed mirror, and that messages' signs displaced a Kafka's. There are now two feeds, named by the whole group.
 
-**Other tokens.** Feeds were then kept by a hash of their token's prefixes, so a widened token saw no signs and replayed. The catalog now keeps the prefixes, and a token sees the signs that were left within its own. Showing more would let a team confirm guesses at another's messages. So a narrowed token learns only that signs are `withheld`, and its consumer stops. That also stops the first start of a team that shares a wider consumer's group name in another Kafka, until it takes its own.
+**Other tokens.** Feeds were then kept by a hash of their token's prefixes, so a widened token saw no signs and replayed. The catalog now keeps the prefixes, and a token sees the signs that were left within its own. Showing more would let a team confirm guesses at another's messages. So a narrowed token learns only that signs are `withheld`, and its consumer stops. That also stops the first start of a team that shares a wider consumer's group name in another Kafka, until it takes its own. At first it refused `--go-on-from` too, which replays nothing.
 
 **Other names.** A restore or an accepted loss renames the cluster, and so the group. If Kafka no longer had the old group, the consumer replayed unasked. The answer now says whether the cluster was `restored`, and a third feed lists the cluster's names. Either makes a new group need `--from-start`. Putting signs in backups would spare new topics that flag, but would not cover older backups.
 

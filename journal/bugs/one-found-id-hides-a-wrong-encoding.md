@@ -8,6 +8,8 @@
 
 **Fix.** Every digest's other encoding is looked up, and the command fails if any has pairs. `--allow-unknown` does not waive that, since those households are known. Erasing the other form ends it.
 
+**Failed try.** Looking just before the erasure failed a list that had both forms of each person, as an independent test showed. The gateway now looks just after, and the command ends by repeating each request that left twins (`anErasureOfBothEncodingsLeavesNone`, `anErasureSucceedsIfTheOtherEncodingIsGoneByItsEnd`).
+
 **Cost.** Up to two more look-ups for each digest, after the erasure is committed.
 
 **Tests.** `ErasuresTest.soDoesAnErasureThatFindsSomebody` and `CommandsTest.soDoesOneThatFindsSomebodyOrAllowsUnknownHouseholds`.

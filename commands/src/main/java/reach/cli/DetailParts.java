@@ -17,22 +17,12 @@ import reach.io.DetailCsv;
 
 /// Cuts rows of details into the bodies of requests, which wait in a temporary file.
 final class DetailParts implements Closeable {
-  private final FileChannel spool;
-  private final List<Integer> lengths = new ArrayList<>();
+  private final Spool spool = new Spool();
 
   /// With one character for each byte.
   private final StringBuilder part = new StringBuilder();
 
   private int rows;
-
-  DetailParts() throws IOException {
-    spool =
-        FileChannel.open(
-            Files.createTempFile("reach-describe", null),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
-  }
 
   void add(DetailCsv.Row row) {
     if (rows == 0) {
@@ -60,13 +50,7 @@ final class DetailParts implements Closeable {
   }
 
   private void endPart() {
-    try {
-      Channels.newOutputStream(spool).write(part.toString().getBytes(ISO_8859_1));
-    } catch (IOException e) {
-      throw new UncheckedIOException(
-          new IOException("its temporary copy failed: " + e.getMessage(), e));
-    }
-    lengths.add(part.length());
+    spool.add(part.toString().getBytes(ISO_8859_1));
     part.setLength(0);
     rows = 0;
   }
@@ -76,10 +60,7 @@ final class DetailParts implements Closeable {
     if (rows > 0) {
       endPart();
     }
-    InputStream in = Channels.newInputStream(spool.position(0));
-    for (int length : lengths) {
-      sender.accept(in.readNBytes(length));
-    }
+    spool.forEach(sender);
   }
 
   @Override

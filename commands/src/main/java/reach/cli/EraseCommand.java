@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -23,6 +25,7 @@ import reach.api.DigestSettings;
 import reach.api.Erasure;
 import reach.api.IdLimits;
 import reach.base.DigestCases;
+import reach.base.Json;
 import reach.base.Words;
 import reach.client.ReachClient;
 import reach.load.HouseholdFiles;
@@ -72,6 +75,9 @@ public final class EraseCommand implements Callable<Integer> {
   private final AtomicLong inOtherEncoding = new AtomicLong();
   private final AtomicLong uncounted = new AtomicLong();
 
+  /// The requests that left pairs in the other encoding.
+  private final Spool withTwins = new Spool();
+
   /// Those of the IDs: the length of a digest, [#ADDRESS] or [#OTHER_FORM].
   private final Set<Integer> forms = ConcurrentHashMap.newKeySet();
 
@@ -86,14 +92,16 @@ public final class EraseCommand implements Callable<Integer> {
             if (status != null) {
               return report(client.isPurged(status));
             }
-            try (var before = new SnapshotBefore(client::snapshot)) {
-              return eraseAll(client, before);
-            }
+            try (var before = new SnapshotBefore(client::snapshot); withTwins) {
+ return eraseAll(client, before);
+} catch (IOException e) {
+ throw new UncheckedIOException(e);
+}
           }
         });
   }
 
-  private int eraseAll(ReachClient client, SnapshotBefore before) {
+  private int eraseAll(ReachClient client, SnapshotBefore before) throws IOException {
     LoadReport report = files.read(paths, System.in, households -> erase(client, households));
     report.notes().forEach(Terminal::note);
     if (!report.succeeded() && (erased.get() > 0 || report.inDoubt())) {
@@ -110,6 +118,7 @@ public final class EraseCommand implements Callable<Integer> {
       return Terminal.FAILED;
     }
     require(last != null, "the files list no households");
+    recountTwins(client);
     Erasure erasure = requireNonNull(last);
     Terminal.result(
         "Erased %s. %s Snapshot %d no longer holds them."
@@ -120,6 +129,18 @@ public final class EraseCommand implements Callable<Integer> {
         "To see when they have left the disks, replace the files with --status "
             + erasure.erasure());
     return exitCode;
+  }
+
+  record Twinned(List<String> households, int twins) {}
+
+  /// A later request may have named the other encoding, which only a repeat can tell.
+  private void recountTwins(ReachClient client) throws IOException {
+    withTwins.forEach(
+        bytes -> {
+          Twinned first = Json.read(bytes, Twinned.class);
+          Erasure again = client.erase(first.households(), files.waivedRules());
+          inOtherEncoding.addAndGet(again.found() == null ? first.twins() : requireNonNullElse(again.inOtherEncoding(), 0));
+        });
   }
 
   private int reportFound(ReachClient client) {
@@ -187,7 +208,9 @@ public final class EraseCommand implements Callable<Integer> {
       (erasure.found() == null ? uncounted : sought).addAndGet(Set.copyOf(some).size());
       found.addAndGet(requireNonNullElse(erasure.found(), 0));
       erasedBefore.addAndGet(requireNonNullElse(erasure.erasedBefore(), 0));
-      inOtherEncoding.addAndGet(requireNonNullElse(erasure.inOtherEncoding(), 0));
+      if (erasure.inOtherEncoding() instanceof Integer twins) {
+ withTwins.add(Json.write(new Twinned(some, twins)));
+}
     }
     return requireNonNull(last).snapshot();
   }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.load.folder.Inputs;
 
 /// The lists, columns, IDs and file names that other tools write.
@@ -207,6 +208,22 @@ class ExportsTest {
     String text = "household,segment\nh1,Cat|Dog\nh2,None\n";
     assertThat(Loaded.text(text, "--list-separator=^").refusal()).contains("--allow-segment");
     assertThat(Loaded.text(text, "--list-separator=^", "--allow-segment=None").saved()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0,\\N", "1,0,NULL", "TRUE,FALSE,NA", "Y,N,U", "true,false,1"})
+  void aGapOrASecondSpellingHidesNoFlag(String yes, String no, String odd) {
+    for (String name : List.of("consent", "flag")) {
+      String text = "segment,household,%s\na,h1,%s\na,h2,%s\na,h3,%s\n".formatted(name, yes, no, odd);
+      assertThat(Loaded.text(text).refusal()).contains("--ignore-column");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a flag is judged by its column, without the op of each row")
+  void rowsThatSayAddButAllLackConsentAreRefused() {
+    String text = "segment,household,op,consent\na,h1,add,false\n";
+    assertThat(Loaded.text(text, "--op-column", "op").report().errors()).isNotEmpty();
   }
 
   @Test

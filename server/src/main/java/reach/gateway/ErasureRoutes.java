@@ -100,7 +100,7 @@ record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding, Chang
       Set<Household> withPairs = new HashSet<>(known);
       withPairs.removeAll(backend.queries().erased(all, erasure - 1, deadline));
       long found = countAmong(withPairs, spellings);
-      long twins = inOtherEncoding(households, erasure - 1, deadline);
+      long twins = inOtherEncoding(households, erasure, deadline);
       return (twins << (2 * COUNT_BITS)) | ((either - found + 1) << COUNT_BITS) | found;
     } catch (Refusal _) {
       return UNKNOWN;

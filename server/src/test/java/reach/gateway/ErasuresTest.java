@@ -121,6 +121,14 @@ class ErasuresTest extends WithGateway {
   }
 
   @Test
+  void anErasureOfBothEncodingsLeavesNone() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    server.knownAt = _ -> Set.of(Household.of("ab".repeat(16)));
+    server.erasedAt = at -> at == 0 ? Stream.empty() : server.erased();
+    assertThat(post("", "ab".repeat(16), "q6urq6urq6urq6urq6urqw==").body()).contains("\"found\":1").doesNotContain("in_other_encoding");
+  }
+
+  @Test
   void anIdThatWasOnlyErasedBeforeIsNotFound() {
     FormatLevel.learn(FormatLevel.SECOND);
     server.knownAt = _ -> Set.of(Household.of("h-1"), Household.of("ann@example.com"));

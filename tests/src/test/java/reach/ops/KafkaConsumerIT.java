@@ -421,8 +421,9 @@ class KafkaConsumerIT extends WithCluster {
     assertThat(refusal()).contains("dropped the group's offsets");
     useTokenFor("acme/");
     assertThat(refusal()).contains("a token of other prefixes", "--group");
-    accept("reset");
-    copyThrough("1");
+    assertThat(refusal("--go-on-from", "old")).contains("no group has offsets for old");
+    Files.writeString(temp.resolve("offsets/reach.old"), "1");
+    copyThrough("1", "--go-on-from", "old");
   }
 
   @Test

@@ -7,10 +7,10 @@ import java.util.regex.Pattern;
 enum Flag {
   /// Nothing, as the name has a subject of its own, such as `homeowner`.
   NONE("(?!)"),
-  KEEPS("01|NY|FT|[0FN]+"),
-  ENDS("01|NY|FT|[1TY]+"),
+  KEEPS(".*[0FN].*"),
+  ENDS(".*[1TY].*"),
   /// The name does not tell which, so only a yes beside a no shows that some row has ended.
-  EITHER("01|NY|FT");
+  EITHER("(?=.*[0FN]).*[1TY].*");
 
   private static final Pattern NAME =
       Pattern.compile(
@@ -20,6 +20,9 @@ enum Flag {
               + "|eligible|qualified|subscribed|consent(ed|given|status)?|opt(ed)?in)"
               + "|(?<ends>disabled|excluded?|ended|exited|left|dropped|cancell?ed|archived|revoked|void(ed)?))"
               + "(flag|flg|ind|yn)?");
+
+  /// Yes, no and unknown. Beside any other code they are grades or counts.
+  private static final Pattern ANSWERS = Pattern.compile("[1TY0FNU?-]+");
 
   private final Pattern ending;
 
@@ -37,6 +40,6 @@ enum Flag {
 
   /// @param codes the distinct first characters of the column's values, in upper case and in order
   boolean endsSomeRow(String codes) {
-    return ending.matcher(codes).matches();
+    return ANSWERS.matcher(codes).matches() && ending.matcher(codes).matches();
   }
 }
