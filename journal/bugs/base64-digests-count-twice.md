@@ -16,6 +16,8 @@ The third read the settings every 30 s, and missed for that long. Each batch of 
 
 The refusal also told a team whether another had a hashed address, as an independent test showed. For a while a token with prefixes asked the shards nothing, and so its own digests counted twice. It now asks `Question.Held`, which carries the team's segments. The shards read the row of each twin that any team has, so only the time taken depends on the others.
 
+It also refused a replacement that changed the encoding. A load's own prefix is now left out of the question. A load with none is still refused, since its segments are known only at its commit.
+
 **Cost.** In a cluster with both kinds of feed, their batches wait for the shards, until `reach digests --length 44 --case lower`. After 3 s they pass, so that a group that is down stops no feed: with all three shard nodes killed, batches of each form got 200 after 3.1 s. Until that setting, every batch of hashes also reads the catalog. On a busy machine, three medians for ten rows were 76, 43 and 46 ms, against 36, 36 and 27 ms for other IDs.
 
 **Tests.** `DigestCaseTest.digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed`, its reverse, `feedsInTheTwoFormsNeedNoSettingUntilTheyShareAHousehold`, `aGatewayKnowsAtOnceWhatAnotherHasDoneAboutBase64`, `aTeamsOwnDigestInASecondFormIsRefused` and `aTeamDoesNotLearnWhichDigestsTheClusterHas`.

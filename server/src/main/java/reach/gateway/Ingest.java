@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RoaringBitmap;
 import reach.admission.AdmissionQueue;
 import reach.api.AllowedSegment;
 import reach.api.BatchOption;
@@ -293,7 +294,7 @@ final class Ingest {
       if (!manySegments) {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
-      DigestUse use = digests.finish(asked -> knownIfAnswered(asked, scope, deadline));
+      DigestUse use = digests.finish(asked -> knownIfAnswered(asked, scope, prefix, deadline));
       followErasures(digests.spellings(), use, exchange);
       PairBatch pairs = batch.finish(deadline);
       Sliced sliced =
@@ -311,8 +312,10 @@ final class Ingest {
   /// Batches are taken while a group has no replica, so a guard against a mistake must not stop
   /// them. Every later batch of that feed is looked at too. A team's batch is compared with its own
   /// segments alone, or a refusal would tell it that another has the household.
+  ///
+  /// @param replaced the prefix whose pairs the batch's load will take out, or empty for none
   private Set<Household> knownIfAnswered(
-      List<Household> households, Scope scope, Deadline deadline) {
+      List<Household> households, Scope scope, String replaced, Deadline deadline) {
     // The shards of 0.7.0 cannot tell the erased from those with pairs.
     if (FormatLevel.current() < FormatLevel.SECOND) {
       return Set.of();
@@ -320,11 +323,15 @@ final class Ingest {
     Deadline soon = deadline.atMost(LOOKING_TIME);
     try {
       long snapshot = backend.manifest().head(soon).snapshot();
-      if (scope.isAll()) {
+      if (scope.isAll() && replaced.isEmpty()) {
         return backend.queries().withPairs(households, snapshot, soon);
       }
       var own = ChosenSegments.find(new Selection(scope.prefixes(), List.of()), backend, soon);
-      return backend.queries().held(households, own.numbers(), snapshot, soon);
+      RoaringBitmap staying = own.numbers();
+ if (!replaced.isEmpty()) {
+ staying.andNot(own.names().withPrefixes(List.of(replaced)));
+}
+      return backend.queries().held(households, staying, snapshot, soon);
     } catch (Refusal _) {
       return Set.of();
     }

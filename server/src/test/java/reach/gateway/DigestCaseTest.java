@@ -175,6 +175,26 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
+  void aLoadMayChangeTheEncodingOfThePrefixThatItReplaces() {
+    problem(replaceHexWithBase64(", \"prefix\": \"t\"", "t"), 400);
+    json(replaceHexWithBase64(", \"prefix\": \"s\"", "s"), 200);
+  }
+
+  @Test
+  @ExpectedToFail("Until its commit, nobody knows which segments a load replaces")
+  void soMayALoadWithNoPrefix() {
+    json(replaceHexWithBase64("", "s"), 200);
+  }
+
+  private HttpResponse<String> replaceHexWithBase64(String fields, String segment) {
+    FormatLevel.learn(FormatLevel.SECOND);
+    json(add("", DIGEST), 200);
+    server.knownAt = _ -> Set.of(Household.of(DIGEST));
+    var load = json(server.post("/v1/loads", "{\"mode\": \"replace\"" + fields + "}"), 200);
+    return server.post("/v1/batches?load=" + load.get("load").asString(), "segment,household\n" + segment + "," + BASE64 + "\n");
+  }
+
+  @Test
   void aVerbatimBatchIsNotFoldedAndNeedsACaseThatKeepsItsSpelling() {
     assertThat(problem(add(VERBATIM, upper(DIGEST)), 400)).contains("count twice");
     json(set(64, "as_written"), 200);
