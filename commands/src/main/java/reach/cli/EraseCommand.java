@@ -92,11 +92,12 @@ public final class EraseCommand implements Callable<Integer> {
             if (status != null) {
               return report(client.isPurged(status));
             }
-            try (var before = new SnapshotBefore(client::snapshot); withTwins) {
- return eraseAll(client, before);
-} catch (IOException e) {
- throw new UncheckedIOException(e);
-}
+            try (var before = new SnapshotBefore(client::snapshot);
+                withTwins) {
+              return eraseAll(client, before);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
           }
         });
   }
@@ -139,7 +140,10 @@ public final class EraseCommand implements Callable<Integer> {
         bytes -> {
           Twinned first = Json.read(bytes, Twinned.class);
           Erasure again = client.erase(first.households(), files.waivedRules());
-          inOtherEncoding.addAndGet(again.found() == null ? first.twins() : requireNonNullElse(again.inOtherEncoding(), 0));
+          inOtherEncoding.addAndGet(
+              again.found() == null
+                  ? first.twins()
+                  : requireNonNullElse(again.inOtherEncoding(), 0));
         });
   }
 
@@ -209,8 +213,8 @@ public final class EraseCommand implements Callable<Integer> {
       found.addAndGet(requireNonNullElse(erasure.found(), 0));
       erasedBefore.addAndGet(requireNonNullElse(erasure.erasedBefore(), 0));
       if (erasure.inOtherEncoding() instanceof Integer twins) {
- withTwins.add(Json.write(new Twinned(some, twins)));
-}
+        withTwins.add(Json.write(new Twinned(some, twins)));
+      }
     }
     return requireNonNull(last).snapshot();
   }

@@ -21,11 +21,17 @@ final class Spool implements Closeable {
   synchronized void add(byte[] request) {
     try {
       if (file == null) {
-        file = FileChannel.open(Files.createTempFile("reach-requests", null), StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+        file =
+            FileChannel.open(
+                Files.createTempFile("reach-requests", null),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
       }
       Channels.newOutputStream(file).write(request);
     } catch (IOException e) {
-      throw new UncheckedIOException(new IOException("its temporary copy failed: " + e.getMessage(), e));
+      throw new UncheckedIOException(
+          new IOException("its temporary copy failed: " + e.getMessage(), e));
     }
     lengths.add(request.length);
   }

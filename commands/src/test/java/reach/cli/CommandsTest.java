@@ -530,7 +530,12 @@ class CommandsTest {
   void anErasureSucceedsIfTheOtherEncodingIsGoneByItsEnd() throws IOException {
     String answer = "{\"erasure\":\"e\",\"snapshot\":9,\"found\":1#}";
     var asked = new AtomicInteger();
-    Function<FakeGateway.Request, FakeGateway.Reply> gateway = _ -> new FakeGateway.Reply(200, answer.replace("#", asked.getAndIncrement() == 0 ? ",\"in_other_encoding\":1" : ""));
+    Function<FakeGateway.Request, FakeGateway.Reply> gateway =
+        _ ->
+            new FakeGateway.Reply(
+                200,
+                answer.replace(
+                    "#", asked.getAndIncrement() == 0 ? ",\"in_other_encoding\":1" : ""));
     Path list = Files.writeString(folder.resolve("a.csv"), "q6urq6urq6urq6urq6urqw==\n");
     assertThat(run(new EraseCommand(), gateway, list.toString()).code()).isZero();
   }

@@ -214,7 +214,8 @@ class ExportsTest {
   @CsvSource({"1,0,\\N", "1,0,NULL", "TRUE,FALSE,NA", "Y,N,U", "true,false,1"})
   void aGapOrASecondSpellingHidesNoFlag(String yes, String no, String odd) {
     for (String name : List.of("consent", "flag")) {
-      String text = "segment,household,%s\na,h1,%s\na,h2,%s\na,h3,%s\n".formatted(name, yes, no, odd);
+      String text =
+          "segment,household,%s\na,h1,%s\na,h2,%s\na,h3,%s\n".formatted(name, yes, no, odd);
       assertThat(Loaded.text(text).refusal()).contains("--ignore-column");
     }
   }

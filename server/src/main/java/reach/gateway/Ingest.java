@@ -21,7 +21,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-import org.roaringbitmap.RoaringBitmap;
 import reach.admission.AdmissionQueue;
 import reach.api.AllowedSegment;
 import reach.api.BatchOption;
@@ -328,9 +327,9 @@ final class Ingest {
       }
       var own = ChosenSegments.find(new Selection(scope.prefixes(), List.of()), backend, soon);
       RoaringBitmap staying = own.numbers();
- if (!replaced.isEmpty()) {
- staying.andNot(own.names().withPrefixes(List.of(replaced)));
-}
+      if (!replaced.isEmpty()) {
+        staying.andNot(own.names().withPrefixes(List.of(replaced)));
+      }
       return backend.queries().held(households, staying, snapshot, soon);
     } catch (Refusal _) {
       return Set.of();

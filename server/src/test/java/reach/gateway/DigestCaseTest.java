@@ -186,12 +186,23 @@ class DigestCaseTest extends WithGateway {
     json(replaceHexWithBase64("", "s"), 200);
   }
 
+  @Test
+  @ExpectedToFail("The shards are asked only about committed pairs")
+  void bothFormsOfADigestInOneLoadAreRefused() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    String load = load(DIGEST);
+    assertThat(List.of(add("?load=" + load, BASE64).statusCode(), commit(load).statusCode()))
+        .contains(400);
+  }
+
   private HttpResponse<String> replaceHexWithBase64(String fields, String segment) {
     FormatLevel.learn(FormatLevel.SECOND);
     json(add("", DIGEST), 200);
     server.knownAt = _ -> Set.of(Household.of(DIGEST));
     var load = json(server.post("/v1/loads", "{\"mode\": \"replace\"" + fields + "}"), 200);
-    return server.post("/v1/batches?load=" + load.get("load").asString(), "segment,household\n" + segment + "," + BASE64 + "\n");
+    return server.post(
+        "/v1/batches?load=" + load.get("load").asString(),
+        "segment,household\n" + segment + "," + BASE64 + "\n");
   }
 
   @Test

@@ -125,7 +125,9 @@ class ErasuresTest extends WithGateway {
     FormatLevel.learn(FormatLevel.SECOND);
     server.knownAt = _ -> Set.of(Household.of("ab".repeat(16)));
     server.erasedAt = at -> at == 0 ? Stream.empty() : server.erased();
-    assertThat(post("", "ab".repeat(16), "q6urq6urq6urq6urq6urqw==").body()).contains("\"found\":1").doesNotContain("in_other_encoding");
+    assertThat(post("", "ab".repeat(16), "q6urq6urq6urq6urq6urqw==").body())
+        .contains("\"found\":1")
+        .doesNotContain("in_other_encoding");
   }
 
   @Test

@@ -17,7 +17,8 @@ public final class ChangeCodes {
   private static final Pattern OF_CHANGES = Pattern.compile("DIU?|DU|AC?DM?U?|CDR?U?|AR|\\+-");
 
   private static final Pattern YES_OR_NO = Pattern.compile("(?i)yes|no|true|false");
-  private static final Pattern GAP = Pattern.compile("(?i)\\\\N|[(<#]?(null|n/?a)[)>]?|none|nil|unknown");
+  private static final Pattern GAP =
+      Pattern.compile("(?i)\\\\N|[(<#]?(null|n/?a)[)>]?|none|nil|unknown");
   private static final Pattern OF_A_FLOAT = Pattern.compile("(?<=\\d)[.,]0+$|^(?i:nan)$");
 
   /// By then a column that is not sorted has shown its other values, and a long input need not end
@@ -47,8 +48,8 @@ public final class ChangeCodes {
     void note(String written) {
       boolean isFlag = flag != Flag.NONE;
       if (isFlag && !hasOtherValues && GAP.matcher(written).matches()) {
- return;
-}
+        return;
+      }
       String value = isFlag && !hasOtherValues ? whole(written) : written;
       hasOtherValues |= value.length() > 1 && !(isFlag && YES_OR_NO.matcher(value).matches());
       if (!hasOtherValues && !value.isEmpty()) {
