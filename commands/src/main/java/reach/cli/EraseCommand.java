@@ -212,7 +212,8 @@ public final class EraseCommand implements Callable<Integer> {
       (erasure.found() == null ? uncounted : sought).addAndGet(Set.copyOf(some).size());
       found.addAndGet(requireNonNullElse(erasure.found(), 0));
       erasedBefore.addAndGet(requireNonNullElse(erasure.erasedBefore(), 0));
-      if (erasure.inOtherEncoding() instanceof Integer twins) {
+      Integer twins = erasure.inOtherEncoding();
+      if (twins != null) {
         withTwins.add(Json.write(new Twinned(some, twins)));
       }
     }
