@@ -12,6 +12,9 @@ It goes by the heartbeat so that a leader's death does not send every node's aud
 
 Both begin at level 8, since 0.7.0 passes on no audit. Deputies relay heartbeats already, so a cluster with them takes no further detour for those.
 
+**Failed try.** At first voters got detours too. An independent test of this fix cut two of five from the leader. They counted as alive though they got no entries, so the removal of a working voter got 202 and not 409.
+Raft takes no detour, so such a voter now counts as down, as before (`aVoterThatTheLeaderMissesCountsAsDown`).
+
 **Cost.** One more small call in each round for each dead node.
 
 **Tests.** `MembershipTest.noNodeCountsAsDeadWhenEachVoterMissesAnother` and `aLogNodeThatTheLeaderMissesFollowsTheLogAndIsAuditedUntilItDies`.

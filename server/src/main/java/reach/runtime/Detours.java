@@ -8,6 +8,7 @@ import java.util.function.Function;
 import reach.cluster.Member;
 
 /// Repeats the calls of a round through another voter, for the nodes whose last direct call failed.
+/// A voter gets no detour, since Raft takes none: one that the leader misses is down.
 /// Safe to share between threads.
 final class Detours {
   private final Host host;
@@ -34,12 +35,11 @@ final class Detours {
                 failures.putIfAbsent(node, 0);
               }
             });
-    if (turn == null) {
+    if (turn == null || host.voters().get().includes(node)) {
       return direct;
     }
-    List<String> ends = List.of(host.name(), node);
     List<Member> voters =
-        host.voters().all().stream().filter(voter -> !ends.contains(voter.name())).toList();
+        host.voters().all().stream().filter(voter -> !voter.name().equals(host.name())).toList();
     if (voters.isEmpty()) {
       return direct;
     }

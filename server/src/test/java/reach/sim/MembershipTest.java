@@ -71,6 +71,21 @@ class MembershipTest {
   }
 
   @Test
+  void aVoterThatTheLeaderMissesCountsAsDown() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    play(
+        FOUR_OF_EACH,
+        cluster -> {
+          String leader = cluster.raft.leader().toString();
+          int missed = leader.equals("n1") ? 2 : 1;
+          cluster.network.cut(leader, "n" + missed);
+          cluster.passSeconds(Cluster.DEAD_SECONDS / 2);
+          assertThat(cluster.status().nodes().get(missed).alive()).isFalse();
+          cluster.network.heal();
+        });
+  }
+
+  @Test
   void everyFirstLogNodeIsDrainedWhileAReplicaIsDownAndItStillGetsTheBlocks() {
     FormatLevel.learn(FormatLevel.SECOND);
     play(
