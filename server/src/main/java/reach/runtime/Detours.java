@@ -8,8 +8,8 @@ import java.util.function.Function;
 import reach.cluster.Member;
 
 /// Repeats the calls of a round through another voter, for the nodes whose last direct call failed.
-/// A voter gets no detour, since Raft takes none: one that the leader misses is down.
-/// Safe to share between threads.
+/// A voter gets no detour, since Raft takes none: one that the leader misses is down. Safe to share
+/// between threads.
 final class Detours {
   private final Host host;
 
