@@ -6,6 +6,6 @@
 
 **Cause.** Once a card could have other columns, they were ignored without the checks of a load.
 
-**Fix.** They go through `OtherColumns`.
+**Fix.** They go through `OtherColumns`. That missed names such as `effective_date`, so a segment's rows must also agree wherever a column is ignored.
 
-**Test.** Three cases among `RateCardTest`'s refusals.
+**Test.** Four cases among `RateCardTest`'s refusals.

@@ -3,11 +3,15 @@ package reach.load.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.load.text.SegmentSheet.ABSENT;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -21,6 +25,7 @@ import reach.load.row.ChangeCodes;
 import reach.load.row.OtherColumns;
 import reach.load.row.Schema;
 import reach.load.text.SegmentSheet.Header;
+import reach.sketch.Household;
 
 /// Reads a file of segments' names and prices.
 public final class RateCard {
@@ -44,6 +49,9 @@ public final class RateCard {
   private final ChangeCodes codes = new ChangeCodes();
   private final OtherColumns unread;
   private final Prices prices = new Prices();
+
+  /// A hash of each segment's details by a hash of its ID, if some column is ignored.
+  private @Nullable Long2IntMap earlier;
 
   private RateCard(Header header, @Nullable Boolean keepsApostrophes) {
     this.header = header;
@@ -150,6 +158,7 @@ public final class RateCard {
     }
     if (!others.isEmpty()) {
       notes.accept("ignored the columns " + BadInput.quote(others));
+      earlier = new Long2IntOpenHashMap();
     }
   }
 
@@ -187,7 +196,22 @@ public final class RateCard {
     if (fault.isPresent()) {
       throw new BadInput(fault.get());
     }
+    refuseSecondVersion(row);
     return row;
+  }
+
+  /// A column that is ignored may be a date or a region, and then the last row has no better claim.
+  private void refuseSecondVersion(DetailCsv.Row row) {
+    if (earlier == null) {
+      return;
+    }
+    String id = new String(row.segment(), UTF_8);
+    int details = Objects.hash(Arrays.hashCode(row.name()), row.cpm());
+    if (earlier.mergeInt(Household.of(id).position(), details, (first, _) -> first) != details) {
+      throw new BadInput(
+          BadInput.quote(id)
+              + " has other details above, and an ignored column may say which hold; keep only the current rows");
+    }
   }
 
   /// A column that is ignored would hide the second half of `2,8` or `Autos, Luxury`.

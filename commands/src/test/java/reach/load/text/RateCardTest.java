@@ -60,6 +60,12 @@ class RateCardTest {
   }
 
   @Test
+  void aSegmentMayBeRepeatedAlikeOrWhereNoColumnIsIgnored() throws IOException {
+    assertThat(read("segment,name,cpm,yr~a,x,8,27~a,x,8.0,25")).isEqualTo("a>x>8~a>x>8");
+    assertThat(read("segment,name,cpm~a,x,8~a,x,2")).isEqualTo("a>x>8~a>x>2");
+  }
+
+  @Test
   void utf16IsReadAndAnotherEncodingIsNamed() throws IOException {
     String card = "segment\tname\tcpm\na\tCafé\t1\n";
     assertThat(read(card.getBytes(UTF_16), null)).isEqualTo("a>Café>1");
@@ -88,6 +94,7 @@ class RateCardTest {
           segment,name,cpm,state~a,x,1,Expired    @ only the current rows
           segment,name,cpm,flag~a,x,8,1~a,x,2,0   @ only the current rows
           segment,name,cpm,ccy~a,,2,USD~b,,9,JPY  @ one currency
+          segment,name,cpm,yr~a,x,8,27~a,x,2,25   @ only the current rows
           segment,name,price~a,x,1                @ may hold the cpm
           a,x,1~segment,name,cpm~b,x,1            @ header is below it
           segment,name,cpm~a,'18-22 Kia,1~b,24,1  @ --no-apostrophes
