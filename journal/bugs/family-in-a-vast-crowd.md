@@ -24,7 +24,9 @@ The share of greedy's reach, and millions of pairs scanned, with no target. Each
 
 A pool of at least 50,000 segments, with a mean size of half the picks' and under 45M pairs, gets a trial with twice the usual allowance. All 59 of the tester's questions then got 95% on a real node, on one seed.
 
-**Cost.** Such plans with 100 to 500 picks took 2 to 9 s of CPU, against about 1 s, whether or not there was a family. They were not run with 80 planners. By calculation, 80 of the dearest take 23 s on 32 cores.
+**Cost.** Such plans with 100 to 500 picks took 2 to 9 s of CPU, against about 1 s, whether or not there was a family. I calculated that 80 of the dearest would take 23 s on 32 cores, which was too hopeful.
+With [80 planners and 2M changes a second](like-segments-outlast-the-30-seconds.md) on 300,000 segments of 130 among 400,000 households, seed 9841, 11 plans of 432 were refused. On 0.7.0 none of 457 were, and the longest wait was 27 s. Each is one run.
+So the trial breaks the 30 s there. It stays, since a wrong answer is worse than a refusal. `VastCrowdTest.crowdWithNoFamilyIsScannedLessThanTwice` is expected to fail.
 
 **Test.** `VastCrowdTest.familyIsFoundByATrial`, which got 94.4%.
 

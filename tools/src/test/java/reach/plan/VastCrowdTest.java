@@ -46,6 +46,16 @@ class VastCrowdTest {
 
   @Test
   @ExpectedToFail(
+      value = "Only the trial shows that there is no family",
+      withExceptions = AssertionError.class)
+  void crowdWithNoFamilyIsScannedLessThanTwice() {
+    PlanRequest request = Ask.plan(BANDS).from("like/").request();
+    assertThat(lab.plan(request, Ask.seeded(0)).sketch().scannedPairs())
+        .isLessThan(2 * 220_000 * 130);
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "A trial of a larger crowd would make plans too slow",
       withExceptions = AssertionError.class)
   void familyIsFoundWhereATrialIsTooDear() {
