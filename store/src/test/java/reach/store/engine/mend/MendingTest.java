@@ -24,6 +24,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.sketch.Household;
 import reach.store.PairModel;
@@ -277,6 +278,18 @@ class MendingTest {
   @Test
   void anOldPairComesFromACopyWithNoIndex() throws IOException {
     raiseTheLevelUnder(other);
+    assertMendsFromACopyWithNoIndex();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the older release would outdate a spare index, so there is none",
+      withExceptions = Refusal.class)
+  void soDoesOneBeforeTheUpgrade() throws IOException {
+    assertMendsFromACopyWithNoIndex();
+  }
+
+  private void assertMendsFromACopyWithNoIndex() throws IOException {
     expireThrough(model.snapshots());
     Files.delete(other.resolve(IndexFormat.FILE));
     for (Run run : inIndex(Index::liveRuns)) {

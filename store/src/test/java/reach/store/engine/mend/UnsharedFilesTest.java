@@ -178,7 +178,9 @@ class UnsharedFilesTest {
       store.apply(List.of(log.getLast()));
       store.flush();
     }
+    assertThat(catchThrowable(() -> second.mend(first))).isNull();
     assertCommitsTheLoad(first);
+    assertCommitsTheLoad(second);
   }
 
   @Test
