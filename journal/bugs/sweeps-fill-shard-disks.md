@@ -8,6 +8,6 @@
 
 **Fix.** A sweep's block takes a 16th of the room at most, and the sweeper rests so that unreported blocks take under half. A segment that does not fit waits, and other rules pass it. A shorter rule leaves to its sweep what does not fit. Shard nodes take their memtables off the figure.
 
-**Cost.** A block counts as if all its pairs were due. So on a small, nearly full disk a large segment can hold up its rule, though few of its pairs would go. The lag shows that.
+**A mistake.** A block first counted as if all its pairs were due, so [a large segment stopped its rule](large-segment-stops-expiry.md).
 
 **Tests.** `ExpiryTest.aSweepWaitsForRoomOnTheShardsDisksAndLetsOtherRulesPass` and the one after it.

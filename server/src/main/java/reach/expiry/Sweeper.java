@@ -1,5 +1,8 @@
 package reach.expiry;
 
+import reach.question.Tally;
+import reach.question.Question;
+import java.util.Optional;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.Collections;
@@ -43,14 +46,16 @@ public final class Sweeper implements Loop.Step {
   private static final int FEWEST_PAIRS_A_NODE = 60_000;
   private static final int MOST_PAIRS_A_NODE = 1_000_000;
 
-  /// A block takes no more of the disks' room than one part in this many. The rest after it is then
-  /// too short for another gateway to join in.
-  private static final int BLOCKS_IN_ROOM = 16;
-
   /// It rests this many times as long as a block took, so a busy cluster is left more time.
   private static final int REST_TO_WORK = 3;
 
   private static final Duration LONGEST_REST = Duration.ofMillis(300);
+
+  /// A sweep that only waits for room tries again after so long, or once the room has grown by one
+  /// part in [#RETRY_GROWTH].
+  private static final Duration RETRY_PERIOD = Duration.ofMinutes(5);
+
+  private static final int RETRY_GROWTH = 8;
 
   /// A scrape of the metrics waits no longer for the catalog.
   private static final Duration SCRAPE_TIMEOUT = Duration.ofMillis(250);
@@ -60,16 +65,17 @@ public final class Sweeper implements Loop.Step {
     Saved append(BlockParts parts, ChangeRequest request, Deadline deadline);
   }
 
-  /// One step of a sweep.
-  ///
-  /// @param next the segment that the sweep goes on with
-  private record Block(Expiry.Sweep sweep, RoaringBitmap segments, long pairs, int next) {}
+  /// As [reach.solver.PastReader#due].
+  public interface Shards {
+    Tally due(Question.Due question, Deadline deadline);
+  }
 
   private final Host host;
   private final ManifestClient manifest;
   private final ExpiryClient expiry;
   private final Dictionary dictionary;
   private final Queries queries;
+  private final Shards shards;
   private final Log log;
   private final DiskRoom room;
 
@@ -82,6 +88,12 @@ public final class Sweeper implements Loop.Step {
   private Expiry seen = Expiry.NONE;
   private Deadline standbyEnd;
   private boolean madeLastStep;
+  private Deadline retryTime;
+
+  /// The disks' room at the last run, and before the last step that any gateway made.
+  private long lastRoomPairs;
+
+  private long triedRoomPairs;
 
   public Sweeper(
       Host host,
@@ -89,15 +101,18 @@ public final class Sweeper implements Loop.Step {
       ExpiryClient expiry,
       Dictionary dictionary,
       Queries queries,
+      Shards shards,
       Log log) {
     this.host = host;
     this.manifest = manifest;
     this.expiry = expiry;
     this.dictionary = dictionary;
     this.queries = queries;
+    this.shards = shards;
     this.log = log;
     room = new DiskRoom(manifest, host.config().sharding().groups());
     standbyEnd = host.scheduler().after(Duration.ZERO);
+    retryTime = standbyEnd;
     Gauge.builder("reach.expiry.lag.seconds", this::lagSeconds)
         .description("How long pairs that are due to expire have waited")
         .register(host.meters());
@@ -116,19 +131,37 @@ public final class Sweeper implements Loop.Step {
       state = expiry.dated(deadline);
     }
     if (!state.equals(seen)) {
+      if (!seen.sweeps().isEmpty()) {
+        putRetryOff();
+      }
       seen = state;
       standbyEnd = host.scheduler().after(STANDBY_STEP.multipliedBy(placeInRing()));
     }
-    if (state.sweeps().isEmpty() || !(madeLastStep || standbyEnd.passed())) {
+    lastRoomPairs = room.mostPairs();
+    Optional<Expiry.Sweep> sweep = nextSweep(state);
+    if (sweep.isEmpty() || !(madeLastStep || standbyEnd.passed())) {
       strides.clear();
       coveredPairs = 0;
       return IDLE_PERIOD;
     }
     madeLastStep = false;
-    Block block = step(state, deadline);
+    SweepBlock block = step(state, sweep.get(), deadline);
     madeLastStep = true;
-    Duration pace = room.paceOf(block.segments.getCardinality(), block.pairs);
+    putRetryOff();
+    Duration pace = room.paceOf(block.changedSegments(), block.pairs());
     return Collections.max(List.of(pace, restAfter(startNanos)));
+  }
+
+  /// The catalog puts a sweep last after each of its steps.
+  private Optional<Expiry.Sweep> nextSweep(Expiry state) {
+    boolean retries =
+        retryTime.passed() || lastRoomPairs - triedRoomPairs > triedRoomPairs / RETRY_GROWTH;
+    return state.sweeps().stream().filter(sweep -> retries || !state.onlyWaits(sweep)).findFirst();
+  }
+
+  private void putRetryOff() {
+    retryTime = host.scheduler().after(RETRY_PERIOD);
+    triedRoomPairs = lastRoomPairs;
   }
 
   private Duration restAfter(long startNanos) {
@@ -144,35 +177,33 @@ public final class Sweeper implements Loop.Step {
     return manifest.gateways().stream().takeWhile(each -> !each.name().equals(host.name())).count();
   }
 
-  /// The catalog puts a sweep last after each of its steps. One that waits for room on the shards'
-  /// disks lets the others pass, since they may make some.
-  private Block step(Expiry state, Deadline deadline) {
+  private SweepBlock step(Expiry state, Expiry.Sweep sweep, Deadline deadline) {
     dictionary.sync(deadline);
     var coverage = new Coverage(state.rules(), dictionary.names());
-    var sweeps = state.sweeps().iterator();
-    Block block;
-    do {
-      block = nextBlock(sweeps.next(), coverage, deadline);
-    } while (sweeps.hasNext() && !room.has(block.segments.getCardinality(), block.pairs));
-    room.require(block.segments.getCardinality(), block.pairs);
-    int days = coverage.daysOf(block.sweep.prefix());
-    var expire = new Change.Expire(state.today(), days, block.segments);
-    var swept = new ChangeRequest.Swept(block.sweep, block.next);
+    int days = coverage.daysOf(sweep.prefix());
+    SweepBlock block = nextBlock(sweep, coverage, deadline);
+    if (!block.fits(room)) {
+      var question = new Question.Due(block.segments().toArray(), state.today() - days);
+      block = block.cutTo(room, shards.due(question, deadline));
+    }
+    room.require(block.changedSegments(), block.pairs());
+    var expire = new Change.Expire(state.today(), days, block.segments());
+    var swept = new ChangeRequest.Swept(sweep, block.next(), block.waiting());
     log.append(
         BlockParts.sharing(host.config().sharding().groups(), expire),
         new ChangeRequest(null, swept).on(state.datedTerms()),
         deadline);
-    room.take(block.segments.getCardinality(), block.pairs);
+    room.take(block.changedSegments(), block.pairs());
     return block;
   }
 
-  private Block nextBlock(Expiry.Sweep sweep, Coverage coverage, Deadline deadline) {
+  private SweepBlock nextBlock(Expiry.Sweep sweep, Coverage coverage, Deadline deadline) {
     RoaringBitmap left = coverage.under(sweep.prefix());
     left.remove(0L, sweep.next());
     if (coveredPairs == 0) {
       coveredPairs = queries.total(coverage.all(), deadline).pairs();
     }
-    long mostPairs = Math.min(mostPairs(), room.mostPairs() / BLOCKS_IN_ROOM);
+    long mostPairs = mostPairs();
     RoaringBitmap taken;
     SizeQuery.Total total;
     do {
@@ -184,7 +215,7 @@ public final class Sweeper implements Loop.Step {
     } while (total.pairs() > mostPairs && taken.getCardinality() > 1);
     int next =
         taken.getCardinality() == left.getCardinality() ? Expiry.Sweep.END : taken.last() + 1;
-    return new Block(sweep, total.present(), total.pairs(), next);
+    return new SweepBlock(total.present(), total.present().getCardinality(), total.pairs(), next, null);
   }
 
   /// A node with many replicas reads no more in all than one with a single replica.

@@ -170,7 +170,15 @@ public record ChangeRequest(
   public record SetRule(ExpiryRule rule) implements Effect {}
 
   /// Takes a sweep on to a later segment, or to its end.
-  public record Swept(Expiry.Sweep sweep, int next) implements Effect {}
+  ///
+  /// @param waiting the first segment that this step passed, as the disks had no room for it
+  public record Swept(
+      Expiry.Sweep sweep, int next, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer waiting)
+      implements Effect {
+    public Swept(Expiry.Sweep sweep, int next) {
+      this(sweep, next, null);
+    }
+  }
 
   /// Sets how long a snapshot can be pinned, in place of what the nodes were configured with.
   public record SetPinPeriod(int seconds) implements Effect {}

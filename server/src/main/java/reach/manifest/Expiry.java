@@ -36,9 +36,20 @@ public record Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep>
   /// @param day on which it began. If that has passed by its end, another follows.
   /// @param next the first segment that it has not reached
   /// @param dueMillis the catalog's time when it became due
-  public record Sweep(String prefix, int day, int next, long dueMillis) {
+  /// @param waiting the first segment that the shards' disks had no room for. The sweep goes back
+  ///   to it instead of ending. Room is judged only from the second format level on.
+  public record Sweep(String prefix, int day, int next, long dueMillis,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer waiting) {
     /// In place of a segment: past them all.
     public static final int END = Integer.MAX_VALUE;
+
+    public Sweep(String prefix, int day, int next, long dueMillis) {
+      this(prefix, day, next, dueMillis, null);
+    }
+
+    private @Nullable Integer waitingAfter(ChangeRequest.Swept step) {
+      return waiting != null && waiting < next ? waiting : step.waiting();
+    }
   }
 
   /// What a gateway went by when it made a request.
@@ -73,6 +84,9 @@ public record Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep>
     HashStream64 hash = Hashing.xxh3_64().hashStream().putInt(today).putLong(digest);
     for (Sweep each : sweeps) {
       hash.putString(each.prefix).putInt(each.day).putInt(each.next).putLong(each.dueMillis);
+      if (each.waiting != null) {
+        hash.putInt(each.waiting);
+      }
     }
     return hash.getAsLong();
   }
@@ -155,12 +169,34 @@ public record Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep>
 
   private Expiry advanced(ChangeRequest.Swept swept) {
     Sweep old = swept.sweep();
-    boolean ended = swept.next() == Sweep.END;
-    var rest =
-        new Sweep(old.prefix, ended ? today : old.day, ended ? 0 : swept.next(), old.dueMillis);
-    return with(
-        Stream.concat(
-            sweepsBut(old.prefix), ended && old.day == today ? Stream.of() : Stream.of(rest)));
+    Integer waiting = old.waitingAfter(swept);
+    Stream<Sweep> rest;
+    if (swept.next() != Sweep.END) {
+      rest = Stream.of(new Sweep(old.prefix, old.day, swept.next(), old.dueMillis, waiting));
+    } else if (old.day != today) {
+      rest = Stream.of(new Sweep(old.prefix, today, 0, old.dueMillis));
+    } else if (waiting != null) {
+      rest = Stream.of(new Sweep(old.prefix, today, waiting, old.dueMillis, waiting));
+    } else {
+      rest = Stream.of();
+    }
+    return with(Stream.concat(sweepsBut(old.prefix), rest));
+  }
+
+  /// Whether a sweep has done all of today's work that the disks had room for.
+  public boolean onlyWaits(Sweep sweep) {
+    return sweep.day == today && sweep.waiting != null && sweep.waiting == sweep.next;
+  }
+
+  /// For the cluster's status.
+  public List<String> warnings() {
+    List<String> prefixes =
+        sweeps.stream().filter(sweep -> sweep.waiting != null).map(Sweep::prefix).sorted().toList();
+    return prefixes.isEmpty()
+        ? List.of()
+        : List.of(
+            "Expiry waits for room on the shards' disks in some segments under %s, so pairs that are due there still count. Wait for or shorten the pin period, or add disk or shard nodes."
+                .formatted(String.join(", ", prefixes)));
   }
 
   private Sweep newSweep(String prefix, long nowMillis) {

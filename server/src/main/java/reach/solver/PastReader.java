@@ -14,8 +14,9 @@ import reach.question.Segments;
 import reach.question.Tally;
 import reach.sketch.Sketch;
 
-/// Asks the shards what a revert needs to know of earlier snapshots, and a commit of its load. It
-/// needs no table of sizes, and no more memory than its caller holds, so it waits in no queue.
+/// Asks the shards what a revert needs to know of earlier snapshots, a commit of its load, and a
+/// sweep of days. It needs no table of sizes, and no more memory than its caller holds, so it waits
+/// in no queue.
 ///
 /// @param rounds gives the rounds to every group at a snapshot
 public record PastReader(ManifestReader manifest, BiFunction<Long, Deadline, Gather> rounds) {
@@ -38,6 +39,11 @@ public record PastReader(ManifestReader manifest, BiFunction<Long, Deadline, Gat
 
   public Tally staged(long snapshot, Question.Staged question, Deadline deadline) {
     return sum(snapshot, question, /* background= */ true, deadline);
+  }
+
+  /// At the newest snapshot.
+  public Tally due(Question.Due question, Deadline deadline) {
+    return sum(manifest.head(deadline).snapshot(), question, /* background= */ true, deadline);
   }
 
   private Tally sum(long snapshot, Question question, boolean background, Deadline deadline) {

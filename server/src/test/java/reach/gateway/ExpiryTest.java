@@ -2,7 +2,6 @@ package reach.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
@@ -204,8 +203,8 @@ class ExpiryTest extends WithGateway {
     server.segmentSize = 1_000;
     leave(1_000);
 
-    assertThatThrownBy(() -> after(1)).hasMessageContaining("disks");
-    assertThat(pairs()).hasSize(2);
+    assertThat(after(1)).hasSize(2);
+    assertThat(read().warnings()).singleElement().asString().contains("disks", "web/");
     assertThat(read().sweeps()).extracting(Expiry.Sweep::prefix).containsExactly("web/");
 
     leave(4_000);
@@ -214,6 +213,48 @@ class ExpiryTest extends WithGateway {
 
     leave(1_000_000);
     assertThat(after(0)).isEmpty();
+  }
+
+  @Test
+  void aSweepNeedsRoomOnlyForWhatIsDue() {
+    setRule("web/", 2);
+    upload("", "web/all,late");
+    upload(day(-1), "web/all,old", "web/cart,old");
+    server.segmentSize = 1_000_000;
+    server.dueIn = _ -> 1;
+    leave(1_000);
+
+    assertThat(after(1)).containsOnly("web/all,late");
+    assertThat(read().sweeps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, 1_000_000})
+  void aSweepPassesWhatDoesNotFitEachDayAndComesBackToIt(long size) {
+    setRule("web/", 2);
+    for (String name : List.of("a", "huge", "b", "large", "c")) {
+      upload(day(-1), "web/" + name + ",old");
+    }
+    upload("", "web/a,late", "web/c,late");
+    server.segmentSize = size;
+    server.dueIn = name -> Map.of("web/huge", size, "web/large", 1_000L).getOrDefault(name, 1L);
+    leave(1_000);
+
+    assertThat(after(1)).containsOnly("web/a,late", "web/huge,old", "web/large,old", "web/c,late");
+    assertThat(after(1)).containsOnly("web/huge,old", "web/large,old");
+    int blocks = server.blocks.size();
+    server.sweeper.run();
+    assertThat(server.blocks).hasSize(blocks);
+
+    leave(8_000);
+    assertThat(after(0)).containsOnly("web/huge,old");
+    assertThat(read().warnings()).hasSize(1);
+    assertThat(lag()).isPositive();
+
+    leave(100_000_000);
+    assertThat(after(0)).isEmpty();
+    assertThat(read().sweeps()).isEmpty();
+    assertThat(read().warnings()).isEmpty();
   }
 
   @Test
@@ -340,12 +381,12 @@ class ExpiryTest extends WithGateway {
     return Double.parseDouble(line.substring(name.length()));
   }
 
-  /// The pairs once some days have passed, and all is swept.
+  /// The pairs once some days have passed, and all that fits the disks is swept.
   private List<String> after(int days) {
     server.today = server.today.plusDays(days);
     do {
       server.sweeper.run();
-    } while (!read().sweeps().isEmpty());
+    } while (!read().sweeps().stream().allMatch(read()::onlyWaits));
     return pairs();
   }
 

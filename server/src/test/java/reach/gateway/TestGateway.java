@@ -1,5 +1,8 @@
 package reach.gateway;
 
+import reach.question.Tally;
+import reach.question.Question;
+import java.util.function.ToLongFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -113,6 +116,7 @@ final class TestGateway implements AutoCloseable, Queries {
   final List<Deadline> deadlines = new CopyOnWriteArrayList<>();
   volatile Duration leftToAppend = Duration.ZERO;
   volatile long segmentSize = 1;
+  volatile ToLongFunction<String> dueIn = _ -> segmentSize;
 
   /// The date that most voters' clocks show.
   volatile LocalDate today = LocalDate.of(2027, 1, 10);
@@ -210,6 +214,7 @@ final class TestGateway implements AutoCloseable, Queries {
             expiry,
             dictionary,
             this,
+            (question, _) -> due(question),
             (parts, request, deadline) -> append(parts, request, () -> false, deadline));
     backend =
         new Backend(
@@ -392,6 +397,14 @@ final class TestGateway implements AutoCloseable, Queries {
     beforeTotal.run();
     RoaringBitmap present = RoaringBitmap.andNot(segments, empty);
     return new SizeQuery.Total(present, present.getLongCardinality() * segmentSize);
+  }
+
+  private Tally due(Question.Due question) {
+    var tally = new Tally.Builder();
+    for (int segment : question.segments()) {
+      tally.add(segment, (int) dueIn.applyAsLong(dictionary.names().name(segment)));
+    }
+    return tally.build();
   }
 
   @Override

@@ -124,6 +124,11 @@ public interface Store extends AutoCloseable {
     throw new UnsupportedOperationException("this kind of store counts no loads");
   }
 
+  /// Answers a [Question.Due] that is asked at a snapshot, with a checkpoint as for [#staged].
+  default Tally due(Question.Due asked, long snapshot, Runnable checkpoint) {
+    throw new UnsupportedOperationException("this kind of store keeps no days");
+  }
+
   /// Answers a [Question.Turnover]. The snapshot before must still be readable.
   default Tally turnover(long snapshot) {
     throw new UnsupportedOperationException("this kind of store counts no changes");

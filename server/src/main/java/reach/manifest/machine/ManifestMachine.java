@@ -754,6 +754,10 @@ public final class ManifestMachine implements StateMachine {
         log.snapshot(), timeline.horizon(), log.truncated(), timeline.timeMillis(), epoch);
   }
 
+  public synchronized Expiry expiry() {
+    return expiry;
+  }
+
   public synchronized Layout layout() {
     return layout;
   }
