@@ -58,10 +58,8 @@ record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding, Chang
             : spellings(households, rules);
     List<Household> all = spellings.stream().flatMap(List::stream).distinct().toList();
     ChangeRequest request = idempotency.request(new ChangeRequest.Erase());
-    room.admitErasure(request, households.size(), exchange.deadline());
-    Saved saved =
-        idempotency.append(
-            BlockParts.of(ErasureSlices.of(all, sharding)), request, exchange.deadline());
+    BlockParts parts = BlockParts.of(ErasureSlices.of(all, sharding));
+    Saved saved = room.admitErasure(request, households.size(), exchange.deadline(), () -> idempotency.append(parts, request, exchange.deadline()));
     long snapshot = saved.snapshot();
     Deadline finding = exchange.deadline().atMost(FINDING_TIME);
     long agreed = idempotency.agreed(found(households, spellings, all, snapshot, finding));

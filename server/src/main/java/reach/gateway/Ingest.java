@@ -212,9 +212,8 @@ final class Ingest {
   private Reply save(
       Sliced batch, SendWindow.Permit permit, Idempotency idempotency, Deadline deadline) {
     try {
-      removals.admitBatch(batch.request(), batch.rows(), deadline);
       Supplier<Reply> attempt = () -> saveDated(batch, permit, idempotency, deadline);
-      return backend.dating().expiry().onCurrentTerms(attempt, deadline);
+      return removals.admitBatch(batch.request(), batch.rows(), deadline, () -> backend.dating().expiry().onCurrentTerms(attempt, deadline));
     } catch (Refusal refusal) {
       if (refusal.reason() == Reason.STALE) {
         // These list no length, so the next batch of digests reads the cluster's.

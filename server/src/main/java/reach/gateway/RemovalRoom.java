@@ -1,5 +1,6 @@
 package reach.gateway;
 
+import java.util.function.Supplier;
 import java.time.Duration;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Deadline;
@@ -27,16 +28,16 @@ final class RemovalRoom {
     this.room = room;
   }
 
-  void admitBatch(ChangeRequest request, int rows, Deadline deadline) {
-    if (request.kinds() != null && request.kinds().contains(ChangeRequest.Kind.REMOVES)) {
-      admit(request, rows, deadline);
-    }
+  <T> T admitBatch(ChangeRequest request, int rows, Deadline deadline, Supplier<T> save) {
+    return request.kinds() != null && request.kinds().contains(ChangeRequest.Kind.REMOVES)
+        ? admit(request, rows, deadline, save)
+        : save.get();
   }
 
-  void admitErasure(ChangeRequest request, int households, Deadline deadline) {
-    if (households * AMPLE_DEGREE > room.mostPairs()) {
-      admit(request, likelyPairsOf(households, deadline.atMost(MEASURING_TIME)), deadline);
-    }
+  <T> T admitErasure(ChangeRequest request, int households, Deadline deadline, Supplier<T> save) {
+    return households * AMPLE_DEGREE > room.mostPairs()
+        ? admit(request, likelyPairsOf(households, deadline.atMost(MEASURING_TIME)), deadline, save)
+        : save.get();
   }
 
   private long likelyPairsOf(int households, Deadline deadline) {
@@ -51,10 +52,10 @@ final class RemovalRoom {
   }
 
   /// A request that is saved already needs no room. Each pair may be in a segment of its own.
-  private void admit(ChangeRequest request, long pairs, Deadline deadline) {
-    if (room.has(pairs, pairs) || !isSaved(request, deadline)) {
-      room.reserve(pairs, pairs);
-    }
+  private <T> T admit(ChangeRequest request, long pairs, Deadline deadline, Supplier<T> save) {
+    return room.has(pairs, pairs) || !isSaved(request, deadline)
+        ? room.reserve(pairs, pairs, save)
+        : save.get();
   }
 
   private boolean isSaved(ChangeRequest request, Deadline deadline) {

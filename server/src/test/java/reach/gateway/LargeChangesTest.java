@@ -1,5 +1,7 @@
 package reach.gateway;
 
+import reach.base.Refusal;
+import reach.base.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
@@ -112,6 +114,21 @@ class LargeChangesTest extends WithGateway {
 
     leave(0);
     assertThat(json(remove("k"), 200)).hasToString(first);
+  }
+
+  @Test
+  void refusedBatchesLeaveTheirRoomToOthers() {
+    leave(10);
+    server.beforeAppend =
+        () -> {
+          throw new Refusal(Reason.UNAVAILABLE, "no pairs can be added");
+        };
+    for (int repeat = 0; repeat < 10; repeat++) {
+      assertThat(problem(remove("k"), 503)).contains("no pairs can be added");
+    }
+
+    server.beforeAppend = () -> {};
+    json(remove("other"), 200);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package reach.manifest.client;
 
+import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -65,10 +66,27 @@ public final class DiskRoom {
     takenBytes += lately.getLast().replicaBytes;
   }
 
-  /// Requires room and takes it, for changes that do not take turns.
-  public synchronized void reserve(long segments, long pairs) {
-    require(segments, pairs);
-    take(segments, pairs);
+  /// Requires room and takes it, for changes that do not take turns. A refused change gives it
+  /// back. If it was saved all the same, its repeat takes the room again.
+  public <T> T reserve(long segments, long pairs, Supplier<T> change) {
+    Taken taken;
+    synchronized (this) {
+      require(segments, pairs);
+      take(segments, pairs);
+      taken = lately.getLast();
+    }
+    try {
+      return change.get();
+    } catch (Refusal refusal) {
+      giveBack(taken);
+      throw refusal;
+    }
+  }
+
+  private synchronized void giveBack(Taken taken) {
+    if (lately.removeLastOccurrence(taken)) {
+      takenBytes -= taken.replicaBytes;
+    }
   }
 
   /// How long to rest after each of a series of such changes, so that those which are not yet
