@@ -78,7 +78,12 @@ public final class Controller implements AutoCloseable {
     controller.serveAsLeader(
         ClusterStatus.METHOD,
         (_, deadline) ->
-            Versioned.write(controller.round.get(deadline).withWarnings(warnings.get()).withWarnings(machine.expiry().warnings())));
+            Versioned.write(
+                controller
+                    .round
+                    .get(deadline)
+                    .withWarnings(warnings.get())
+                    .withWarnings(machine.expiry().warnings())));
     controller.loop.start(controller::step);
     return controller;
   }

@@ -1,14 +1,12 @@
 package reach.expiry;
 
-import reach.question.Tally;
-import reach.question.Question;
-import java.util.Optional;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.ChangeLimits;
 import reach.base.Deadline;
@@ -23,6 +21,8 @@ import reach.manifest.client.DiskRoom;
 import reach.manifest.client.ManifestClient;
 import reach.names.Dictionary;
 import reach.plan.SizeQuery;
+import reach.question.Question;
+import reach.question.Tally;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.Timing;
@@ -215,7 +215,8 @@ public final class Sweeper implements Loop.Step {
     } while (total.pairs() > mostPairs && taken.getCardinality() > 1);
     int next =
         taken.getCardinality() == left.getCardinality() ? Expiry.Sweep.END : taken.last() + 1;
-    return new SweepBlock(total.present(), total.present().getCardinality(), total.pairs(), next, null);
+    return new SweepBlock(
+        total.present(), total.present().getCardinality(), total.pairs(), next, null);
   }
 
   /// A node with many replicas reads no more in all than one with a single replica.

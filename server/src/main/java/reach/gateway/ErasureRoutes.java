@@ -59,7 +59,12 @@ record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding, Chang
     List<Household> all = spellings.stream().flatMap(List::stream).distinct().toList();
     ChangeRequest request = idempotency.request(new ChangeRequest.Erase());
     BlockParts parts = BlockParts.of(ErasureSlices.of(all, sharding));
-    Saved saved = room.admitErasure(request, households.size(), exchange.deadline(), () -> idempotency.append(parts, request, exchange.deadline()));
+    Saved saved =
+        room.admitErasure(
+            request,
+            households.size(),
+            exchange.deadline(),
+            () -> idempotency.append(parts, request, exchange.deadline()));
     long snapshot = saved.snapshot();
     Deadline finding = exchange.deadline().atMost(FINDING_TIME);
     long agreed = idempotency.agreed(found(households, spellings, all, snapshot, finding));

@@ -213,7 +213,11 @@ final class Ingest {
       Sliced batch, SendWindow.Permit permit, Idempotency idempotency, Deadline deadline) {
     try {
       Supplier<Reply> attempt = () -> saveDated(batch, permit, idempotency, deadline);
-      return removals.admitBatch(batch.request(), batch.rows(), deadline, () -> backend.dating().expiry().onCurrentTerms(attempt, deadline));
+      return removals.admitBatch(
+          batch.request(),
+          batch.rows(),
+          deadline,
+          () -> backend.dating().expiry().onCurrentTerms(attempt, deadline));
     } catch (Refusal refusal) {
       if (refusal.reason() == Reason.STALE) {
         // These list no length, so the next batch of digests reads the cluster's.

@@ -1,7 +1,7 @@
 package reach.gateway;
 
-import java.util.function.Supplier;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Deadline;
 import reach.base.Refusal;

@@ -173,7 +173,9 @@ public record ChangeRequest(
   ///
   /// @param waiting the first segment that this step passed, as the disks had no room for it
   public record Swept(
-      Expiry.Sweep sweep, int next, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer waiting)
+      Expiry.Sweep sweep,
+      int next,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer waiting)
       implements Effect {
     public Swept(Expiry.Sweep sweep, int next) {
       this(sweep, next, null);

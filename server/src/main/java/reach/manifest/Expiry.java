@@ -38,7 +38,11 @@ public record Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep>
   /// @param dueMillis the catalog's time when it became due
   /// @param waiting the first segment that the shards' disks had no room for. The sweep goes back
   ///   to it instead of ending. Room is judged only from the second format level on.
-  public record Sweep(String prefix, int day, int next, long dueMillis,
+  public record Sweep(
+      String prefix,
+      int day,
+      int next,
+      long dueMillis,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer waiting) {
     /// In place of a segment: past them all.
     public static final int END = Integer.MAX_VALUE;

@@ -35,7 +35,10 @@ class DuePairsTest extends WithStores {
     server.dictionary.sync(deadline);
     var question = new Question.Due(new int[] {0, 1, 2, 3}, Days.of(server.today) - days);
     Map<String, Integer> counts = new HashMap<>();
-    server.backend.past().due(question, deadline)
+    server
+        .backend
+        .past()
+        .due(question, deadline)
         .forEach((segment, count) -> counts.put(server.dictionary.names().name(segment), count));
     return counts;
   }

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Deadline;
 import reach.base.Json;
 import reach.change.Days;
@@ -255,6 +256,18 @@ class ExpiryTest extends WithGateway {
     assertThat(after(0)).isEmpty();
     assertThat(read().sweeps()).isEmpty();
     assertThat(read().warnings()).isEmpty();
+  }
+
+  /// A segment is never split, and its removals are kept for pins.
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aSegmentExpiresThoughItsDuePairsDoNotFitTheDisksAtOnce() {
+    setRule("web/", 1);
+    upload("", "web/all,old");
+    server.segmentSize = 1_000;
+    leave(1_000);
+
+    assertThat(after(1)).isEmpty();
   }
 
   @Test

@@ -1,7 +1,5 @@
 package reach.gateway;
 
-import reach.base.Refusal;
-import reach.base.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
@@ -14,6 +12,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import reach.base.Reason;
+import reach.base.Refusal;
 
 class LargeChangesTest extends WithGateway {
   @Test

@@ -1,8 +1,5 @@
 package reach.gateway;
 
-import reach.question.Tally;
-import reach.question.Question;
-import java.util.function.ToLongFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,6 +34,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -78,6 +76,8 @@ import reach.manifest.machine.ManifestMachine;
 import reach.names.Dictionary;
 import reach.names.MemoryCatalog;
 import reach.plan.SizeQuery;
+import reach.question.Question;
+import reach.question.Tally;
 import reach.rpc.LocalNetwork;
 import reach.rpc.Transport;
 import reach.runtime.Hedgers;

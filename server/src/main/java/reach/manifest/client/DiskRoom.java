@@ -1,9 +1,9 @@
 package reach.manifest.client;
 
-import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Supplier;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
