@@ -28,6 +28,7 @@ That sample also ends once the picks cover 1.8M of its households. By calculatio
 **Test.** `BudgetTest.planFindsAFamilyWhoseOwnColumnsItCannotHold`.
 
 **Cost.** One count of the likeliest and two searches, only if an ordinary plan has a family that the draft lacks. That plan scans 40.8M pairs, against 39.8M.
+An independent test on 28M pairs found such plans two to three times as slow: one took 15 s, against 5 s, and once got 503 on saturated cores. Another rose from 92% to 99%.
 
 The plan still does not follow the yardstick there, so a family that neither ordinary plan finds can be missed. No such case was seen.
 With room for 100,000 pairs, many other plans get 413, before and after the fix, as their samples are too small to choose on. None did with room for 500,000.

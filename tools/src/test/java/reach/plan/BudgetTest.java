@@ -240,6 +240,33 @@ class BudgetTest {
     }
   }
 
+  /// Each part leads the look-alikes by two households of the target.
+  @Test
+  void planFindsAFamilyThoughItsMoneyBuysOnlyAFewLargePicks() throws IOException {
+    int size = 100_000;
+    var random = new SplittableRandom(1);
+    int[] homes = data.fresh(10 * size);
+    int[] bought = data.fresh(50);
+    for (int i = 0; i < 10; i++) {
+      data.add("m/part/" + i, Arrays.copyOfRange(homes, i * size, (i + 1) * size));
+    }
+    for (int i = 0; i < 100; i++) {
+      int[] like =
+          random.ints(0, homes.length).distinct().limit(size - 2).map(h -> homes[h]).toArray();
+      data.add("m/like/" + i, like, bought);
+    }
+    PairSource source = data.add("bought", bought).source();
+    try (Lab plain = new Lab(source, dir)) {
+      PricedLab lab = PricedLab.of(plain, source, Card.FLAT, 1);
+      Ask three = plan(3).from("m/part/");
+      double cost = lab.plan(within(1e9, Billing.HIGHEST, three)).cost().doubleValue();
+      for (int k : List.of(4, 10)) {
+        Ask ask = plan(k).from("m/").noneOf("bought");
+        lab.score(within(1.033 * cost, Billing.HIGHEST, ask)).expectThePromise(k + " slots");
+      }
+    }
+  }
+
   private static BiFunction<PricedLab, PlanRequest, PricedLab.Score> holding(
       int cheapPairs, int heldPairs) {
     var budgets =

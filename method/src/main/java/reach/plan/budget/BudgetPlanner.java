@@ -288,11 +288,13 @@ final class BudgetPlanner {
     return withOnly(draft.picks(), draw(list.segments, 1, list));
   }
 
-  /// A household that two picks hold is paid for once, so an overlap loses only its score.
+  /// A household that two picks hold is paid for once, so an overlap loses only its score. Where
+  /// single picks are much of the budget, the money that it saves may buy nothing.
   private boolean isContested(PricedDraft draft) {
     Run run = draft.search().best();
-    double score = 1 - run.cost() / run.gain() / draft.bars().getFirst().worth();
-    return draft.search().fills(problem.slots())
+    boolean lumpy = draft.search().leavesMuch();
+    double score = lumpy ? 1 : 1 - run.cost() / run.gain() / draft.bars().getFirst().worth();
+    return (lumpy || draft.search().fills(problem.slots()))
         && room(draft) > AT_STAKE
         && score * Guard.stake(context, draft.list().followSegments(draft.picks())) > AT_STAKE;
   }
