@@ -3,6 +3,7 @@ package reach.load.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.load.text.SegmentSheet.ABSENT;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
@@ -25,7 +26,6 @@ import reach.load.row.ChangeCodes;
 import reach.load.row.OtherColumns;
 import reach.load.row.Schema;
 import reach.load.text.SegmentSheet.Header;
-import reach.sketch.Household;
 
 /// Reads a file of segments' names and prices.
 public final class RateCard {
@@ -207,7 +207,8 @@ public final class RateCard {
     }
     String id = new String(row.segment(), UTF_8);
     int details = Objects.hash(Arrays.hashCode(row.name()), row.cpm());
-    if (earlier.mergeInt(Household.of(id).position(), details, (first, _) -> first) != details) {
+    long key = Hashing.xxh3_64().hashBytesToLong(row.segment());
+    if (earlier.mergeInt(key, details, (first, _) -> first) != details) {
       throw new BadInput(
           BadInput.quote(id)
               + " has other details above, and an ignored column may say which hold; keep only the current rows");
