@@ -116,6 +116,17 @@ public final class DiskStores implements StoreOpener {
   }
 
   @Override
+  public Optional<Donors.Pairs> guessedPairs(Path folder, String identity, Donors.Lost lost) {
+    return Mender.guessedPairs(folder, identity, lost);
+  }
+
+  @Override
+  public Optional<Donors.Roster> roster(
+      Path folder, String identity, long era, Donors.Buckets wanted) {
+    return Mender.roster(folder, identity, era, wanted);
+  }
+
+  @Override
   public Optional<byte[]> details(Path folder, String identity, DetailMender.Wanted wanted) {
     return Mender.details(folder, identity, wanted);
   }

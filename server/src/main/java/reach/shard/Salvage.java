@@ -47,6 +47,8 @@ final class Salvage {
   private static final String DETAILS = "shard.details";
   private static final String KNOWS = "shard.knows";
   private static final String HOUSEHOLDS = "shard.households";
+  private static final String ROSTER = "shard.roster";
+  private static final String GUESSED_PAIRS = "shard.guessed-pairs";
   private static final String STAGED = "shard.staged";
   private static final String HAS_FOLDER = "shard.has-folder";
 
@@ -82,6 +84,8 @@ final class Salvage {
   record Knows(int group, long position, int placement) {}
 
   record BorrowHouseholds(int group, Donors.Buckets wanted) {}
+
+  record BorrowRoster(int group, long era, Donors.Buckets wanted) {}
 
   record BorrowLoad(int group, Donors.WantedLoad lost) {}
 
@@ -127,6 +131,8 @@ final class Salvage {
     serve(PAIRS, Borrow.class, this::give, worker);
     serve(KNOWS, Knows.class, this::give, worker);
     serve(HOUSEHOLDS, BorrowHouseholds.class, this::give, worker);
+    serve(ROSTER, BorrowRoster.class, this::give, worker);
+    serve(GUESSED_PAIRS, Borrow.class, this::giveGuessed, worker);
     serve(STAGED, BorrowLoad.class, this::give, worker);
     serve(
         HAS_FOLDER,
@@ -150,6 +156,13 @@ final class Salvage {
     return folder == null
         ? new byte[0]
         : opener.findDamagedFrame(folder, request.wanted).orElse(new byte[0]);
+  }
+
+  private byte[] giveGuessed(Borrow request) throws IOException {
+    return Optional.ofNullable(folders.current().get(request.group))
+        .flatMap(folder -> opener.guessedPairs(folder, identity(request.group), request.lost))
+        .map(Donors.Pairs::toBytes)
+        .orElse(new byte[0]);
   }
 
   private byte[] giveParts(Logged request) throws IOException {
@@ -189,6 +202,14 @@ final class Salvage {
     return folder == null
         ? new byte[0]
         : Versioned.write(opener.households(folder, identity(request.group), request.wanted));
+  }
+
+  private byte[] give(BorrowRoster request) throws IOException {
+    String identity = identity(request.group);
+    return Optional.ofNullable(folders.current().get(request.group))
+        .flatMap(folder -> opener.roster(folder, identity, request.era, request.wanted))
+        .map(Versioned::write)
+        .orElse(new byte[0]);
   }
 
   private byte[] give(BorrowLoad request) throws IOException {
@@ -406,6 +427,20 @@ final class Salvage {
     public List<Households> households(Buckets wanted) {
       return replies(HOUSEHOLDS, new BorrowHouseholds(group, wanted)).stream()
           .map(reply -> Versioned.read(reply, Households.class))
+          .toList();
+    }
+
+    @Override
+    public List<Roster> rosters(long era, Buckets wanted) {
+      return replies(ROSTER, new BorrowRoster(group, era, wanted)).stream()
+          .map(reply -> Versioned.read(reply, Roster.class))
+          .toList();
+    }
+
+    @Override
+    public List<Donors.Pairs> guessedPairs(Lost lost) {
+      return replies(GUESSED_PAIRS, new Borrow(group, lost)).stream()
+          .map(Donors.Pairs::fromBytes)
           .toList();
     }
 

@@ -104,6 +104,17 @@ public interface StoreOpener {
     return Optional.empty();
   }
 
+  /// The same for [Donors#guessedPairs].
+  default Optional<Donors.Pairs> guessedPairs(Path folder, String identity, Donors.Lost lost) {
+    return Optional.empty();
+  }
+
+  /// The same for [Donors#rosters].
+  default Optional<Donors.Roster> roster(
+      Path folder, String identity, long era, Donors.Buckets wanted) {
+    return Optional.empty();
+  }
+
   /// The same for [Donors#details].
   default Optional<byte[]> details(Path folder, String identity, DetailMender.Wanted wanted) {
     return Optional.empty();

@@ -98,6 +98,18 @@ public interface Donors {
     }
   }
 
+  /// @param place how many households were erased before it
+  /// @param certain whether only sound frames tell of it
+  record Erasure(int place, Household household, boolean certain) {}
+
+  /// Some buckets' households as a copy can still read them.
+  ///
+  /// @param numbers that copy's number for each, which may be a guess
+  /// @param sound for each, whether a sound frame lists it
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  record Roster(
+      Households households, int[] numbers, List<Boolean> sound, List<Erasure> erasures) {}
+
   /// What an open load has for a day, at the snapshot `atLeast` or a later one.
   ///
   /// @param from the lowest record of a segment and bucket
@@ -143,6 +155,12 @@ public interface Donors {
 
   /// For each copy, those that it can still read, in the order of their numbers. Some may be wrong.
   List<Households> households(Buckets wanted);
+
+  /// From each copy of that era.
+  List<Roster> rosters(long era, Buckets wanted);
+
+  /// As [#pairs], also from copies with damaged tables. So their households may be wrong.
+  List<Pairs> guessedPairs(Lost lost);
 
   /// Whether any copy's tables or change logs list a household.
   boolean know(Household household);

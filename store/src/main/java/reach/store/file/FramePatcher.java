@@ -98,6 +98,10 @@ public final class FramePatcher implements AutoCloseable {
   /// A frame as it is, with the CRC32C that it gives for its content.
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   public record Found(long offset, byte[] content, int checksum) {
+    public long end() {
+      return offset + Frames.OVERHEAD + content.length;
+    }
+
     public boolean isSound() {
       return Checksum.of(content) == checksum;
     }

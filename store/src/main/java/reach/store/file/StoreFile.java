@@ -63,7 +63,7 @@ public record StoreFile(Path folder, Kind kind, long salt) {
   }
 
   /// What a checksum at a place differs by from the plain CRC32C.
-  int tie(long place) {
+  public int tie(long place) {
     return (int) (((salt + place) * 0x9E3779B97F4A7C15L) >>> 32);
   }
 

@@ -158,6 +158,14 @@ public final class LogFormat {
     return new Outline(numbered, entries);
   }
 
+  /// The numbers of each [LogEntry.Erased] in a frame. It decodes no record.
+  public static List<int[]> erasuresIn(byte[] content) {
+    return outlineOf(content).entries().stream()
+        .filter(entry -> entry[0] == ERASED)
+        .map(entry -> new WireReader(Arrays.copyOfRange(entry, 1, entry.length)).readInts())
+        .toList();
+  }
+
   public static boolean isChanged(byte[] entry) {
     return entry[0] == CHANGED;
   }

@@ -63,13 +63,17 @@ public final class TablesFormat {
   }
 
   /// The households of one frame, and where the next goes on.
-  public record Listing(Households households, int nextBucket, int nextPage) {}
+  public record Listing(List<Bucket> buckets, int nextBucket, int nextPage) {
+    public Households households() {
+      return Households.concatenate(buckets.stream().map(Bucket::households).toList());
+    }
+  }
 
   /// A bucket as a damaged frame has it.
   ///
   /// @param countsAgree whether it gives the number of its households alike all three times
   /// @param degreesAt where its households end
-  public record Glimpse(Bucket bucket, boolean countsAgree, int degreesAt) {}
+  public record Glimpse(Bucket bucket, boolean countsAgree, int at, int degreesAt) {}
 
   private final StoreFile file;
   private final Disk.Output output;
@@ -78,7 +82,8 @@ public final class TablesFormat {
   private WireWriter out = new WireWriter();
   private long length;
 
-  private TablesFormat(StoreFile file, Disk.Output output) {
+  /// For writing a file part by part.
+  public TablesFormat(StoreFile file, Disk.Output output) {
     this.file = file;
     this.output = output;
   }
@@ -106,12 +111,27 @@ public final class TablesFormat {
         writeSizes(page, format.sizes, format.gaps, format.out);
         format.endFrameOver(FRAME_BYTES);
       }
-      format.out.writeVarint(ERASED);
-      format.out.writeInts(tables.households().firstErased(erased));
-      format.endFrameOver(0);
-      output.sync();
-      return format.length;
+      writeErased(tables.households().firstErased(erased), format.out);
+      return format.finish();
     }
+  }
+
+  /// The last part.
+  public static void writeErased(int[] numbers, WireWriter out) {
+    out.writeVarint(ERASED);
+    out.writeInts(numbers);
+  }
+
+  public void append(byte[] part) throws IOException {
+    out.writeRaw(part);
+    endFrameOver(FRAME_BYTES);
+  }
+
+  /// Syncs the file, and returns its length.
+  public long finish() throws IOException {
+    endFrameOver(0);
+    output.sync();
+    return length;
   }
 
   private void writeBucket(HouseholdTable table, SnapshotReader reader, int bucket)
@@ -183,17 +203,19 @@ public final class TablesFormat {
   public static Listing listingOf(byte[] frame) {
     int bucket = -1;
     int page = -1;
-    List<Households> buckets = new ArrayList<>();
+    List<Bucket> buckets = new ArrayList<>();
     for (var in = new WireReader(frame); in.hasMore(); ) {
       int kind = (int) in.readVarint();
+      var free = new BitSet();
       if (kind == HOUSEHOLDS_WITH_GAPS) {
         bucket = (int) in.readVarint();
-        long[] _ = in.readLongs();
+        free = BitSet.valueOf(in.readLongs());
       }
       switch (kind) {
         case HOUSEHOLDS, HOUSEHOLDS_WITH_GAPS -> {
-          buckets.add(Households.read(in));
-          bucket = kind == HOUSEHOLDS ? bucketAt(buckets.getLast().positions()[0]) : bucket;
+          Households listed = Households.read(in);
+          bucket = kind == HOUSEHOLDS ? bucketAt(listed.positions()[0]) : bucket;
+          buckets.add(new Bucket(bucket, free, listed));
           int[] _ = in.readPacked();
         }
         case SIZES -> {
@@ -205,7 +227,20 @@ public final class TablesFormat {
         default -> throw new Refusal(Reason.DAMAGED, "the tables have a part of an unknown kind");
       }
     }
-    return new Listing(Households.concatenate(buckets), bucket + 1, page + 1);
+    return new Listing(buckets, bucket + 1, page + 1);
+  }
+
+  /// The buckets anywhere in a damaged frame whose counts agree.
+  public static List<Glimpse> glimpses(byte[] frame) {
+    List<Glimpse> found = new ArrayList<>();
+    for (int at = 0; at < frame.length; at++) {
+      Optional<Glimpse> seen = glimpse(frame, at).filter(Glimpse::countsAgree);
+      if (seen.isPresent()) {
+        found.add(seen.get());
+        at = seen.get().degreesAt();
+      }
+    }
+    return found;
   }
 
   /// The bucket that seems to begin at an offset of a damaged frame.
@@ -234,7 +269,7 @@ public final class TablesFormat {
               .allMatch(
                   again -> Arrays.equals(frame, countAt, positionsAt, frame, again, again + width));
       long bucket = gaps ? named : bucketAt(listed.positions()[0]);
-      return Optional.of(new Glimpse(new Bucket((int) bucket, free, listed), agree, degreesAt))
+      return Optional.of(new Glimpse(new Bucket((int) bucket, free, listed), agree, at, degreesAt))
           .filter(_ -> bucket >= 0 && bucket < HouseholdNumbers.BUCKETS);
     } catch (Refusal | IndexOutOfBoundsException _) {
       return Optional.empty();

@@ -1,5 +1,8 @@
 package reach.store.engine.mend;
 
+import org.apache.commons.io.function.IOBiFunction;
+import reach.sketch.Household;
+import java.util.function.IntFunction;
 import static reach.store.HouseholdNumbers.BUCKETS;
 import static reach.store.SnapshotReader.ABSENT;
 
@@ -124,6 +127,39 @@ final class LostPairs {
 
   /// One copy's part of [Donors#pairs].
   static Optional<Donors.Pairs> lend(Index index, Donors.Lost lost) throws IOException {
+    Region region = lost.region();
+    return lend(
+        index,
+        lost,
+        (snapshot, pairs) ->
+            byFingerprint(
+                snapshot,
+                pairs,
+                Recovery.numbersIn(index, region.firstBucket(), region.lastBucket() + 1)));
+  }
+
+  /// One copy's part of [Donors#guessedPairs].
+  static Optional<Donors.Pairs> guess(Index index, Donors.Lost lost) throws IOException {
+    Region region = lost.region();
+    var buckets =
+        new Donors.Buckets(region.firstBucket(), region.lastBucket() + 1, index.newestBegun());
+    return lend(
+        index,
+        lost,
+        (snapshot, pairs) -> {
+          Numbering left = new LeftTables(index, buckets).numbering();
+          return byFingerprint(
+              snapshot, pairs, number -> left.householdOf(number).orElse(nobodyFor(number)));
+        });
+  }
+
+  private static Household nobodyFor(int number) {
+    return new Household(HouseholdNumbers.startOf(HouseholdNumbers.bucket(number)), 0);
+  }
+
+  private static Optional<Donors.Pairs> lend(
+      Index index, Donors.Lost lost, IOBiFunction<Long, long[], Donors.Pairs> byFingerprint)
+      throws IOException {
     long snapshot = Math.min(lost.newest(), index.totals().snapshot());
     if (index.totals().era() != lost.era() || snapshot < Math.max(lost.oldest(), index.oldest())) {
       return Optional.empty();
@@ -146,15 +182,18 @@ final class LostPairs {
     if (pairs.size > most) {
       return Optional.of(tooMany);
     }
-    HouseholdTable table = Recovery.numbersIn(index, region.firstBucket(), region.lastBucket() + 1);
-    return Optional.of(byFingerprint(snapshot, pairs.toArray(), table));
+    return Optional.of(byFingerprint.apply(snapshot, pairs.toArray()));
   }
 
   static Donors.Pairs byFingerprint(long snapshot, long[] all, HouseholdTable table) {
+    return byFingerprint(
+        snapshot, all, number -> new Household(table.position(number), table.placement(number)));
+  }
+
+  private static Donors.Pairs byFingerprint(
+      long snapshot, long[] all, IntFunction<Household> householdOf) {
     var fingerprints =
-        new Households(
-            Arrays.stream(all).map(pair -> table.position(Records.minor(pair))).toArray(),
-            Arrays.stream(all).mapToInt(pair -> table.placement(Records.minor(pair))).toArray());
+        Households.of(Arrays.stream(all).mapToInt(Records::minor).mapToObj(householdOf).toList());
     int[] segments = Arrays.stream(all).mapToInt(Records::major).toArray();
     return new Donors.Pairs(snapshot, false, fingerprints, segments);
   }

@@ -68,6 +68,7 @@ import reach.store.tree.TreeName;
 /// | the log of a part of a snapshot | [its runs, and outlines][PartLogs], if they give its digest |
 /// | a run of an open load | [the logs][LostLoads], if they reach back to its opening, or else [other copies][OldLoads] |
 /// | a frame of the tables that no other copy has | [a draft][TablesDraft] with its checksum |
+/// | the tables' checksums or erasures, or all of them | [what the copies agree on][VotedTables] |
 /// | the index | [its spare][LostIndex] |
 /// | one bit of the index or of a [frame of the tables][FlippedTables] | its checksum |
 /// | one bit of a page of an older load | its checksum |
@@ -195,12 +196,7 @@ public final class Mender {
 
   /// One copy's part of [Donors#staged]. It needs a sound index and sound tables.
   public static Optional<Donors.Staged> staged(Path dir, String identity, Donors.WantedLoad lost) {
-    try {
-      var folder = new Folder(dir, identity, Environment.ofNode());
-      return withIndex(folder, index -> OldLoads.lend(index, lost));
-    } catch (IOException | Refusal _) {
-      return Optional.empty();
-    }
+    return lend(dir, identity, index -> OldLoads.lend(index, lost));
   }
 
   /// One copy's part of [Donors#parts].
@@ -232,33 +228,46 @@ public final class Mender {
 
   /// One copy's part of [Donors#days]. It needs a sound index and sound tables.
   public static Optional<Donors.GivenDays> days(Path dir, String identity, Donors.WantedDays lost) {
-    try {
-      var folder = new Folder(dir, identity, Environment.ofNode());
-      return withIndex(folder, index -> LostDays.lend(index, lost));
-    } catch (IOException | Refusal _) {
-      return Optional.empty();
-    }
+    return lend(dir, identity, index -> LostDays.lend(index, lost));
   }
 
   /// One copy's part of [Donors#pairs]. It needs a sound index and sound tables.
   public static Optional<Donors.Pairs> pairs(Path dir, String identity, Donors.Lost lost) {
-    try {
-      var folder = new Folder(dir, identity, Environment.ofNode());
-      return withIndex(folder, index -> LostPairs.lend(index, lost));
-    } catch (IOException | Refusal _) {
-      return Optional.empty();
-    }
+    return lend(dir, identity, index -> LostPairs.lend(index, lost));
   }
 
   /// One copy's part of [Donors#details]. It needs a sound index.
   public static Optional<byte[]> details(Path dir, String identity, DetailMender.Wanted wanted) {
+    return lend(
+        dir,
+        identity,
+        index ->
+            index.totals().era() == wanted.era() && index.totals().snapshot() >= wanted.last()
+                ? Optional.of(DetailMender.lend(index.details(), wanted))
+                : Optional.empty());
+  }
+
+  /// One copy's part of [Donors#guessedPairs]. It needs a sound index.
+  public static Optional<Donors.Pairs> guessedPairs(Path dir, String identity, Donors.Lost lost) {
+    return lend(dir, identity, index -> LostPairs.guess(index, lost));
+  }
+
+  /// One copy's part of [Donors#rosters]. It needs a sound index.
+  public static Optional<Donors.Roster> roster(
+      Path dir, String identity, long era, Donors.Buckets wanted) {
+    return lend(
+        dir,
+        identity,
+        index ->
+            index.totals().era() == era
+                ? Optional.of(new LeftTables(index, wanted).roster(new LeftErasures(index)))
+                : Optional.empty());
+  }
+
+  private static <T> Optional<T> lend(
+      Path dir, String identity, IOFunction<Index, Optional<T>> work) {
     try {
-      return withIndex(
-          new Folder(dir, identity, Environment.ofNode()),
-          index ->
-              index.totals().era() == wanted.era() && index.totals().snapshot() >= wanted.last()
-                  ? Optional.of(DetailMender.lend(index.details(), wanted))
-                  : Optional.empty());
+      return withIndex(new Folder(dir, identity, Environment.ofNode()), work);
     } catch (IOException | Refusal _) {
       return Optional.empty();
     }
@@ -367,11 +376,21 @@ public final class Mender {
     if (saved == null || !damaged.contains(saved.file())) {
       return index;
     }
-    var drafts = new TablesDraft(index, new SavedCounts(index, this::isDamaged), donors);
+    var counts = new SavedCounts(index, this::isDamaged);
     StoreFile file = tables.create(StoreFile.Kind.TABLES);
-    return FlippedTables.rewrite(saved, file, folder, donors, drafts)
-        ? index.with(new Index.SavedTables(file, saved.bytes(), saved.generation()))
-        : index;
+    if (FlippedTables.rewrite(saved, file, folder, donors, new TablesDraft(index, counts, donors))) {
+      return index.with(new Index.SavedTables(file, saved.bytes(), saved.generation()));
+    }
+    for (Votes.Quorum quorum : Votes.Quorum.values()) {
+      folder.disk().delete(file.path());
+      file = tables.create(StoreFile.Kind.TABLES);
+      Optional<Index.SavedTables> voted =
+          VotedTables.rewrite(index, file, folder, counts, donors, quorum);
+      if (voted.isPresent()) {
+        return index.with(voted.get());
+      }
+    }
+    return index;
   }
 
   private Index withDetailsRebuilt(Index index) throws IOException {

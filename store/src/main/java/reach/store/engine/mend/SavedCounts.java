@@ -1,5 +1,7 @@
 package reach.store.engine.mend;
 
+import reach.store.log.LogEntry;
+import org.roaringbitmap.RoaringBitmap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
@@ -27,6 +29,7 @@ final class SavedCounts {
   private final IntArrayList[] degrees = new IntArrayList[HouseholdNumbers.BUCKETS];
   private final SizeTable sizes = new Tables(0, 0).sizes();
   private final LongOpenHashSet numberedLater = new LongOpenHashSet();
+  private final RoaringBitmap used = new RoaringBitmap();
 
   SavedCounts(Index index, Predicate<Run> isDamaged) throws IOException {
     Arrays.setAll(degrees, _ -> new IntArrayList());
@@ -58,19 +61,52 @@ final class SavedCounts {
                 return true;
               });
     }
+    for (Generation kept : index.generations()) {
+      LeftTables.forEachFrame(
+          kept.log().file(),
+          kept.logBytes(),
+          frame -> {
+            if (frame.isSound()) {
+              format.read(frame.content()).forEach(this::noteUse);
+            }
+          });
+    }
+  }
+
+  private void noteUse(LogEntry entry) {
+    if (entry instanceof LogEntry.Erased(int[] numbers)) {
+      used.add(numbers);
+    } else if (entry instanceof LogEntry.Changed changed) {
+      for (long pair : changed.lists()) {
+        // A pinned snapshot may have sizes in a page that is empty now.
+        sizes.add(Records.major(pair), 0);
+        used.add(Records.minor(pair));
+      }
+    }
+  }
+
+  /// The numbers that a live or staged pair, or a kept change, names.
+  RoaringBitmap used() {
+    return used;
   }
 
   private void noteNumbersIn(Tree load) throws IOException {
     var holes = new Holes();
     for (Run run : LostDays.mapped(load, holes).runs().toList()) {
       for (var staged = new DamagedScan(run, 0, Records.END, holes); staged.has(1); staged.at++) {
-        addDegree(Records.minor(staged.records[staged.at]), 0);
+        long record = staged.records[staged.at];
+        addDegree(Records.minor(record), 0);
+        // A removal only declares its segment.
+        if (Records.sign(record) > 0) {
+          used.add(Records.minor(record));
+        }
       }
     }
   }
 
   private void count(long pair, int change) {
     sizes.add(Records.major(pair), change);
+    used.add(Records.minor(pair));
     addDegree(Records.minor(pair), change);
   }
 

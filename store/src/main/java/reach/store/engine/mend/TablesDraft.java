@@ -57,7 +57,11 @@ final class TablesDraft {
     this.counts = counts;
     this.donors = donors;
     snapshot = index.newestBegun();
-    askedBuckets = Math.clamp(BUCKETS * ASKED_BYTES / index.tablesBytes(), 1, BUCKETS);
+    askedBuckets = bucketsToAsk(index);
+  }
+
+  static int bucketsToAsk(Index index) {
+    return Math.clamp(BUCKETS * ASKED_BYTES / index.tablesBytes(), 1, BUCKETS);
   }
 
   /// @param before the sound content of the frame before it, or nothing
@@ -116,7 +120,7 @@ final class TablesDraft {
   }
 
   /// A household's position and placement lie apart, and either tells which it is.
-  private static Bucket corrected(Bucket own, List<Household> theirs) {
+  static Bucket corrected(Bucket own, List<Household> theirs) {
     Map<Long, Household> byPosition = new HashMap<>();
     Map<Integer, Household> byPlacement = new HashMap<>();
     for (Household each : theirs) {
@@ -170,14 +174,9 @@ final class TablesDraft {
       return TablesFormat.listingOf(frame.content()).households();
     }
     List<Household> found = new ArrayList<>();
-    for (int at = 0; at < frame.content().length; at++) {
-      Optional<Glimpse> seen =
-          TablesFormat.glimpse(frame.content(), at).filter(Glimpse::countsAgree);
-      if (seen.isPresent()) {
-        Bucket bucket = seen.get().bucket();
-        bucket.households().stream().filter(each -> isIn(bucket, each)).forEach(found::add);
-        at = seen.get().degreesAt();
-      }
+    for (Glimpse seen : TablesFormat.glimpses(frame.content())) {
+      Bucket bucket = seen.bucket();
+      bucket.households().stream().filter(each -> isIn(bucket, each)).forEach(found::add);
     }
     return Households.of(found);
   }

@@ -63,6 +63,22 @@ public record DonorFolders(List<Path> folders, boolean allAreLost) implements Do
   }
 
   @Override
+  public List<Roster> rosters(long era, Buckets wanted) {
+    return folders.stream()
+        .flatMap(at -> Mender.roster(at, Stores.IDENTITY, era, wanted).stream())
+        .toList();
+  }
+
+  /// It asks for few at a time, as [#pairs] does.
+  @Override
+  public List<Pairs> guessedPairs(Lost lost) {
+    var few = new Lost(lost.era(), lost.oldest(), lost.newest(), lost.region(), 100);
+    return folders.stream()
+        .flatMap(at -> Mender.guessedPairs(at, Stores.IDENTITY, few).stream())
+        .toList();
+  }
+
+  @Override
   public boolean know(Household household) {
     return folders.stream().anyMatch(at -> Uncheck.get(() -> Mender.knows(at, household)));
   }

@@ -184,9 +184,6 @@ class UnsharedFilesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "that sector has the frame's checksum, and nothing else confirms a draft",
-      withExceptions = Refusal.class)
   void tablesThatHaveLostTheirLastSectorComeFromAnotherCopy() throws IOException {
     ClosedCopy damaged = copy(200, 3);
     overwrite(tablesOf(damaged), (int) Files.size(tablesOf(damaged)) - SECTOR, new byte[SECTOR]);
