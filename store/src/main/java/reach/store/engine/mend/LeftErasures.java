@@ -69,7 +69,8 @@ final class LeftErasures {
     LeftTables.forEachFrame(
         tables.file(),
         tables.bytes(),
-        frame -> firstCertain = frame.end() == tables.bytes() && frame.isSound() ? 0 : firstCertain);
+        frame ->
+            firstCertain = frame.end() == tables.bytes() && frame.isSound() ? 0 : firstCertain);
     for (int place = 0; place < bytes.length / Integer.BYTES; place++) {
       int number = LittleEndian.intAt(bytes, Integer.BYTES * place);
       numbers[place] = number > 0 || isCertain(place) ? number : UNKNOWN;

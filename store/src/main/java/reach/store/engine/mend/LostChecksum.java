@@ -39,7 +39,8 @@ final class LostChecksum {
     return endings.stream().noneMatch(ending -> endsWith(content, ending))
         || LeftTables.isFill(frame.checksum() ^ file.tie(frame.offset()))
         || isSlight(frame.checksum() ^ actual)
-        || (isElsewhere(content, actual, donors) && !isElsewhere(content, frame.checksum(), donors));
+        || (isElsewhere(content, actual, donors)
+            && !isElsewhere(content, frame.checksum(), donors));
   }
 
   private static boolean endsWith(byte[] content, byte[] ending) {

@@ -1,8 +1,5 @@
 package reach.store.engine.mend;
 
-import org.apache.commons.io.function.IOBiFunction;
-import reach.sketch.Household;
-import java.util.function.IntFunction;
 import static reach.store.HouseholdNumbers.BUCKETS;
 import static reach.store.SnapshotReader.ABSENT;
 
@@ -10,11 +7,14 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
+import org.apache.commons.io.function.IOBiFunction;
 import org.apache.commons.io.function.IOConsumer;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.store.Donors;
 import reach.store.Donors.Region;

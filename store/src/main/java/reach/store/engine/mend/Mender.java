@@ -378,7 +378,8 @@ public final class Mender {
     }
     var counts = new SavedCounts(index, this::isDamaged);
     StoreFile file = tables.create(StoreFile.Kind.TABLES);
-    if (FlippedTables.rewrite(saved, file, folder, donors, new TablesDraft(index, counts, donors))) {
+    if (FlippedTables.rewrite(
+        saved, file, folder, donors, new TablesDraft(index, counts, donors))) {
       return index.with(new Index.SavedTables(file, saved.bytes(), saved.generation()));
     }
     for (Votes.Quorum quorum : Votes.Quorum.values()) {

@@ -1,17 +1,17 @@
 package reach.store.engine.mend;
 
-import reach.store.log.LogEntry;
-import org.roaringbitmap.RoaringBitmap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Predicate;
+import org.roaringbitmap.RoaringBitmap;
 import reach.sketch.Household;
 import reach.store.HouseholdNumbers;
 import reach.store.engine.state.Delta;
 import reach.store.engine.state.Generation;
 import reach.store.engine.state.Index;
+import reach.store.log.LogEntry;
 import reach.store.log.LogFormat;
 import reach.store.record.RecordSource;
 import reach.store.record.Records;

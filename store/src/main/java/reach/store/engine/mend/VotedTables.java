@@ -60,11 +60,7 @@ final class VotedTables {
   private final RoaringBitmap doubtful = new RoaringBitmap();
 
   private VotedTables(
-      Index index,
-      Index.SavedTables saved,
-      SavedCounts counts,
-      Donors donors,
-      Votes.Quorum quorum)
+      Index index, Index.SavedTables saved, SavedCounts counts, Donors donors, Votes.Quorum quorum)
       throws IOException {
     this.index = index;
     this.saved = saved;
@@ -114,7 +110,8 @@ final class VotedTables {
     Index next = index.with(written);
     // A count of the idle households proves nothing if one of them may have been lost.
     boolean confirmed =
-        (!deduced || written.bytes() == saved.bytes()) && quorumSuffices(written)
+        (!deduced || written.bytes() == saved.bytes())
+            && quorumSuffices(written)
             && hasEveryUsedNumber(next)
             && new SameRows(next, donors).confirm(changed);
     return confirmed ? Optional.of(written) : Optional.empty();
