@@ -44,6 +44,7 @@ final class GatewayHealth implements OtherRoles {
         manifest.applied().map(Bulletin.Applied::forLive).orElse(manifest.progress().snapshot());
     return behindReplicas.measure(solver.sizesSnapshot(), applied).compareTo(MAX_SOLVER_LAG) < 0
         && serves.getAsBoolean()
+        && !solver.sizesAreInDoubt()
         && !diskIsFull()
         && manifest.lostQuorum().isEmpty();
   }

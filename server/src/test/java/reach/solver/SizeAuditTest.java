@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.wire.FormatLevel;
 
 class SizeAuditTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Member AUDITOR =
+      new Member("auditor", List.of(Role.GATEWAY), "d", "auditor", 0);
 
   @Test
   void wrongSizesAreCountedAfreshOnceTheReplicasAgree() {
@@ -19,8 +23,7 @@ class SizeAuditTest {
       cluster.growTo(3);
       assertThat(cluster.newestAt(0, PATIENCE)).isEqualTo(cluster.trueSizes());
       StandingSizes sizes = cluster.sizes.getFirst();
-      var auditor = new Member("auditor", List.of(Role.GATEWAY), "d", "auditor", 0);
-      var audit = new SizeAudit(cluster.routesOf(auditor), sizes);
+      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes, () -> false);
       int counts = cluster.counts.get();
       audit.run();
       sizes.read(
@@ -45,8 +48,38 @@ class SizeAuditTest {
   }
 
   @Test
+  void noQueryGetsWrongSizesOnceTheGatewayIsHealthyOrKnowsOfThem() {
+    try (var cluster = new GrowingCluster(1, 0)) {
+      cluster.growTo(3);
+      cluster.newestAt(0, PATIENCE);
+      StandingSizes sizes = cluster.sizes.getFirst();
+      sizes.read(
+          (table, _) -> {
+            table.add(5, -200);
+            return table;
+          });
+      var hasOldNodes = new AtomicBoolean(true);
+      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes, hasOldNodes::get);
+      cluster.surplusOfOneReplica = 7;
+      audit.run();
+      assertThat(audit.isInDoubt()).as("during the roll").isFalse();
+
+      hasOldNodes.set(false);
+      audit.run();
+      cluster.surplusOfOneReplica = 0;
+      FormatLevel.learn(FormatLevel.SECOND);
+      assertThat(audit.isInDoubt()).as("just after healing").isTrue();
+
+      audit.run();
+      assertThat(cluster.newestAt(0, PATIENCE)).isEqualTo(cluster.trueSizes());
+      audit.run();
+      assertThat(audit.isInDoubt()).isFalse();
+    }
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "a gateway goes on with its table until an audit has replaced it",
+      value = "a gateway goes on with its table until an audit finds it wrong",
       withExceptions = AssertionFailedError.class)
   void noQueryGetsWrongSizesOnceTheReplicasAgree() {
     try (var cluster = new GrowingCluster(1, 0)) {
