@@ -383,6 +383,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A stream whose header came early lost its guards](bugs/lone-header-of-a-stream.md)
 - [One legal plan ended a gateway with a heap of 384 MiB](bugs/long-answer-fills-the-heap.md)
 - [The case of stored IDs changed with no `--force`](bugs/look-alike-ids-change-case-unforced.md)
+- [A group was lost when every copy's tables had lost a checksum or erasures](bugs/lost-checksum-loses-a-group.md)
 - [Under lowest billing, plans took a segment's cost as fixed](bugs/lowest-billing-takes-costs-as-fixed.md)
 - [Pages of the manual left out each other's exceptions](bugs/manual-omits-its-exceptions.md)
 - [A node with 70 replicas and a small heap died during a load](bugs/many-replicas-fill-a-small-heap.md)
@@ -451,6 +452,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Five voters on images of their machines lost batches while the sixth node was away](bugs/six-nodes-lose-a-batch-on-images.md)
 - [On a slow link, nearly all batches of issued tokens were refused](bugs/slow-link-stops-issued-tokens-batches.md)
 - [A restore that was run again opened with expired pairs](bugs/slower-restore-adds-swept-pairs.md)
+- [A full disk held back an erasure of one household](bugs/small-erasure-is-held-back.md)
 - [A heap that was too small for a node's replicas crashed it at every start](bugs/small-heap-crashes-at-every-start.md)
 - [Sound exports were refused, with advice that did harm](bugs/sound-exports-refused.md)
 - [One team's refused removals stalled every team's feed](bugs/stale-fence-stalls-every-team.md)
@@ -464,6 +466,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [With a team's token, delete said "Deleted" when nothing matched](bugs/teams-delete-claims-success.md)
 - [A team's unmatched listed a prefix that its picks came from](bugs/teams-unmatched-names-a-matching-prefix.md)
 - [A batch that had timed out failed the others of its block](bugs/timed-out-batch-fails-its-block.md)
+- [A change that timed out gave back its room on the disks](bugs/timed-out-change-gives-its-room-back.md)
 - [A token could hold up its own revocation](bugs/token-delays-its-revocation.md)
 - [Two Kafka consumers reordered a pair that came from two partitions](bugs/two-kafka-consumers-reorder-a-pair.md)
 - [Two faults that can each be mended lose a group together](bugs/two-mendable-faults-lose-a-group.md)
@@ -474,4 +477,5 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [`up --nodes` did not replace the role of a forgotten node](bugs/up-counts-forgotten-nodes.md)
 - [A verbatim feed in another case counted twice](bugs/verbatim-digests-count-twice.md)
 - [A node that could not write `members/` took a vote, and never started again](bugs/vote-for-a-node-that-cannot-keep-it.md)
+- [Rules that waited for room went on five minutes apart](bugs/waiting-rules-share-a-timer.md)
 - [A wide Parquet file was fetched from S3 once for each column of text](bugs/wide-parquet-is-fetched-for-each-column.md)

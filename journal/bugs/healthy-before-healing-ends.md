@@ -6,9 +6,18 @@
 
 **The wrong guess** was that the copies still differed. The first had given way over 20 s before. In a second run all three gave 1,620,000 after the rebuild, and 1,620,010 once the gateway had logged that it was counting its sizes afresh.
 
-**Cause.** The gateway's sizes came from the copy that lost, so it skipped a segment of 10 pairs as empty until its next audit. This is open: `SizeAuditTest.noQueryGetsWrongSizesOnceTheReplicasAgree` is expected to fail.
+**Cause.** The gateway's sizes came from the copy that lost, so it skipped a segment of 10 pairs as empty until its next audit.
 
-**Next thing to try.** Below level 8, once no node is on 0.7.0, `GatewayHealth` could wait for one audit that passes. Waiting only after an audit has failed leaves the seconds before it. This has not been built. It needs a roll under a full feed, where replicas that lag refuse audits.
+**Fix.** Once no node runs 0.7.0, a gateway counts as not ready in `status` until an audit passes, and audits eight times as often. `/readyz` is not affected. Queries wait while a table that is known to be wrong is replaced.
+
+**Options that lost.** Doubting the sizes whenever an audit is refused would make the new gateways unready at each restart of a roll, and the leader chooses the solver by who is ready.
+An audit for each query would call every replica, so one paused node would hold up all plans.
+
+**What stays open.** Queries between the healing and the next audit still get the old table, while `status` is unhealthy. `SizeAuditTest.noQueryGetsWrongSizesOnceTheReplicasAgree` is expected to fail.
+
+**Cost.** A gateway refuses queries for as long as it counts afresh, which at the largest size is a quarter of an hour. During a roll it asks for `status` before each audit.
+
+**Test.** `SizeAuditTest.noQueryGetsWrongSizesOnceTheGatewayIsHealthyOrKnowsOfThem`.
 
 **What the guess found.** `CopyChecker.isInDoubt` did have three gaps, none of which has been seen on real nodes:
 

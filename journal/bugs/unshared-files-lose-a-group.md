@@ -31,7 +31,7 @@ Two guesses of the first fix were wrong. A load needs no count to be known as wh
 
 **Still open.** A copy with no index lends no pair, and `MendingTest.anOldPairComesFromACopyWithNoIndex` is expected to fail. Only the index has the mask that a run's blocks are decoded by, and says which runs are lists, rows, days or kept changes.
 Each could be guessed, but the taker checks only a count, which wrong pairs would pass. It would take a second copy of the index, or runs that describe themselves, and both are new formats.
-Tables are still refused if the damage takes a frame's checksum or the list of erased households.
+Damage that takes a frame's checksum or the erased households has [a later fix](lost-checksum-loses-a-group.md).
 
 **Cost.** None until a mend. Nodes have four more calls: `shard.knows`, `shard.households`, `shard.staged` and `shard.has-folder`.
 

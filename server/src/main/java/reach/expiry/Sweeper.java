@@ -1,5 +1,8 @@
 package reach.expiry;
 
+import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toSet;
+
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.Collections;
@@ -7,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.ChangeLimits;
 import reach.base.Deadline;
@@ -88,12 +92,19 @@ public final class Sweeper implements Loop.Step {
   private Expiry seen = Expiry.NONE;
   private Deadline standbyEnd;
   private boolean madeLastStep;
-  private Deadline retryTime;
 
-  /// The disks' room at the last run, and before the last step that any gateway made.
+  /// The disks' room at the last run.
   private long lastRoomPairs;
 
-  private long triedRoomPairs;
+  /// By prefix, the last step that any gateway made of a sweep.
+  private final Map<String, Tried> tried = new HashMap<>();
+
+  /// @param roomPairs the disks' room before it
+  private record Tried(Deadline retryTime, long roomPairs) {
+    boolean isWorthRepeating(long roomPairsNow) {
+      return retryTime.passed() || roomPairsNow - roomPairs > roomPairs / RETRY_GROWTH;
+    }
+  }
 
   public Sweeper(
       Host host,
@@ -112,7 +123,6 @@ public final class Sweeper implements Loop.Step {
     this.log = log;
     room = new DiskRoom(manifest, host.config().sharding().groups());
     standbyEnd = host.scheduler().after(Duration.ZERO);
-    retryTime = standbyEnd;
     Gauge.builder("reach.expiry.lag.seconds", this::lagSeconds)
         .description("How long pairs that are due to expire have waited")
         .register(host.meters());
@@ -132,8 +142,11 @@ public final class Sweeper implements Loop.Step {
     }
     if (!state.equals(seen)) {
       if (!seen.sweeps().isEmpty()) {
-        putRetryOff();
+        state.sweeps().stream()
+            .filter(not(Set.copyOf(seen.sweeps())::contains))
+            .forEach(this::putRetryOff);
       }
+      tried.keySet().retainAll(state.sweeps().stream().map(Expiry.Sweep::prefix).collect(toSet()));
       seen = state;
       standbyEnd = host.scheduler().after(STANDBY_STEP.multipliedBy(placeInRing()));
     }
@@ -147,21 +160,25 @@ public final class Sweeper implements Loop.Step {
     madeLastStep = false;
     SweepBlock block = step(state, sweep.get(), deadline);
     madeLastStep = true;
-    putRetryOff();
+    putRetryOff(sweep.get());
     Duration pace = room.paceOf(block.changedSegments(), block.pairs());
     return Collections.max(List.of(pace, restAfter(startNanos)));
   }
 
   /// The catalog puts a sweep last after each of its steps.
   private Optional<Expiry.Sweep> nextSweep(Expiry state) {
-    boolean retries =
-        retryTime.passed() || lastRoomPairs - triedRoomPairs > triedRoomPairs / RETRY_GROWTH;
-    return state.sweeps().stream().filter(sweep -> retries || !state.onlyWaits(sweep)).findFirst();
+    return state.sweeps().stream()
+        .filter(sweep -> !state.onlyWaits(sweep) || isWorthRetrying(sweep))
+        .findFirst();
   }
 
-  private void putRetryOff() {
-    retryTime = host.scheduler().after(RETRY_PERIOD);
-    triedRoomPairs = lastRoomPairs;
+  private boolean isWorthRetrying(Expiry.Sweep sweep) {
+    Tried last = tried.get(sweep.prefix());
+    return last == null || last.isWorthRepeating(lastRoomPairs);
+  }
+
+  private void putRetryOff(Expiry.Sweep sweep) {
+    tried.put(sweep.prefix(), new Tried(host.scheduler().after(RETRY_PERIOD), lastRoomPairs));
   }
 
   private Duration restAfter(long startNanos) {
@@ -186,14 +203,18 @@ public final class Sweeper implements Loop.Step {
       var question = new Question.Due(block.segments().toArray(), state.today() - days);
       block = block.cutTo(room, shards.due(question, deadline));
     }
-    room.require(block.changedSegments(), block.pairs());
     var expire = new Change.Expire(state.today(), days, block.segments());
     var swept = new ChangeRequest.Swept(sweep, block.next(), block.waiting());
-    log.append(
-        BlockParts.sharing(host.config().sharding().groups(), expire),
-        new ChangeRequest(null, swept).on(state.datedTerms()),
-        deadline);
-    room.take(block.changedSegments(), block.pairs());
+    Saved _ =
+        room.reserve(
+            block.changedSegments(),
+            block.pairs(),
+            deadline,
+            () ->
+                log.append(
+                    BlockParts.sharing(host.config().sharding().groups(), expire),
+                    new ChangeRequest(null, swept).on(state.datedTerms()),
+                    deadline));
     return block;
   }
 

@@ -34,13 +34,13 @@ final class LargeChanges {
   Saved inTurn(ChangeSize size, Idempotency idempotency, Deadline deadline, Supplier<Saved> save) {
     // One that was overtaken has had its turn, and other changes now wait for it.
     if (size.pairs() < fewestPairs || idempotency.wasOvertaken()) {
-      return ifItFits(size, save);
+      return room.reserve(size.segments(), size.pairs(), deadline, save);
     }
     awaitTurn(deadline);
     try {
       // Sizes are read at the newest snapshot, and so only once every group has applied it.
       var _ = backend.queries().total(new RoaringBitmap(), deadline);
-      return ifItFits(size, save);
+      return room.reserve(size.segments(), size.pairs(), deadline, save);
     } finally {
       turn.release();
     }
@@ -48,13 +48,6 @@ final class LargeChanges {
 
   DiskRoom room() {
     return room;
-  }
-
-  private Saved ifItFits(ChangeSize size, Supplier<Saved> save) {
-    room.require(size.segments(), size.pairs());
-    Saved saved = save.get();
-    room.take(size.segments(), size.pairs());
-    return saved;
   }
 
   private void awaitTurn(Deadline deadline) {

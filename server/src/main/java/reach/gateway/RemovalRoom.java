@@ -15,6 +15,12 @@ final class RemovalRoom {
   /// An erasure is not measured while there is room for this many pairs of each of its households.
   private static final long AMPLE_DEGREE = 100_000;
 
+  /// An erasure of so few households, or of so few pairs, is never held back. The latter take 45 kB
+  /// of the room that a replica keeps beyond what it reports.
+  private static final int FEW_HOUSEHOLDS = 100;
+
+  private static final long FEW_PAIRS_A_GROUP = 5_000;
+
   /// Shards that are away must not hold an erasure up.
   private static final Duration MEASURING_TIME = Duration.ofSeconds(2);
 
@@ -35,9 +41,11 @@ final class RemovalRoom {
   }
 
   <T> T admitErasure(ChangeRequest request, int households, Deadline deadline, Supplier<T> save) {
-    return households * AMPLE_DEGREE > room.mostPairs()
-        ? admit(request, likelyPairsOf(households, deadline.atMost(MEASURING_TIME)), deadline, save)
-        : save.get();
+    if (households <= FEW_HOUSEHOLDS || households * AMPLE_DEGREE <= room.mostPairs()) {
+      return save.get();
+    }
+    long pairs = likelyPairsOf(households, deadline.atMost(MEASURING_TIME));
+    return pairs <= groups * FEW_PAIRS_A_GROUP ? save.get() : admit(request, pairs, deadline, save);
   }
 
   private long likelyPairsOf(int households, Deadline deadline) {
@@ -54,7 +62,7 @@ final class RemovalRoom {
   /// A request that is saved already needs no room. Each pair may be in a segment of its own.
   private <T> T admit(ChangeRequest request, long pairs, Deadline deadline, Supplier<T> save) {
     return room.has(pairs, pairs) || !isSaved(request, deadline)
-        ? room.reserve(pairs, pairs, save)
+        ? room.reserve(pairs, pairs, deadline, save)
         : save.get();
   }
 

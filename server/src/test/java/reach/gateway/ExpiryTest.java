@@ -200,11 +200,11 @@ class ExpiryTest extends WithGateway {
     setRule("web/", 1);
     setRule("x/", 1);
     upload("", "web/a,old", "web/b,old");
-    assertThat(after(0)).hasSize(2);
+    assertThat(whatFitsAfter(0)).hasSize(2);
     server.segmentSize = 1_000;
     leave(1_000);
 
-    assertThat(after(1)).hasSize(2);
+    assertThat(whatFitsAfter(1)).hasSize(2);
     assertThat(read().warnings()).singleElement().asString().contains("disks", "web/");
     assertThat(read().sweeps()).extracting(Expiry.Sweep::prefix).containsExactly("web/");
 
@@ -213,6 +213,21 @@ class ExpiryTest extends WithGateway {
     assertThat(pairs()).hasSize(1);
 
     leave(1_000_000);
+    assertThat(after(0)).isEmpty();
+  }
+
+  @Test
+  void allRulesThatWaitGoOnOnceThereIsRoom() {
+    setRule("web/", 1);
+    setRule("x/", 1);
+    upload("", "web/a,old", "x/a,old");
+    server.segmentSize = 1_000;
+    leave(1_000);
+    assertThat(whatFitsAfter(1)).hasSize(2);
+
+    leave(1_000_000);
+    server.sweeper.run();
+
     assertThat(after(0)).isEmpty();
   }
 
@@ -241,14 +256,15 @@ class ExpiryTest extends WithGateway {
     server.dueIn = name -> Map.of("web/huge", size, "web/large", 1_000L).getOrDefault(name, 1L);
     leave(1_000);
 
-    assertThat(after(1)).containsOnly("web/a,late", "web/huge,old", "web/large,old", "web/c,late");
-    assertThat(after(1)).containsOnly("web/huge,old", "web/large,old");
+    assertThat(whatFitsAfter(1))
+        .containsOnly("web/a,late", "web/huge,old", "web/large,old", "web/c,late");
+    assertThat(whatFitsAfter(1)).containsOnly("web/huge,old", "web/large,old");
     int blocks = server.blocks.size();
     server.sweeper.run();
     assertThat(server.blocks).hasSize(blocks);
 
     leave(8_000);
-    assertThat(after(0)).containsOnly("web/huge,old");
+    assertThat(whatFitsAfter(0)).containsOnly("web/huge,old");
     assertThat(read().warnings()).hasSize(1);
     assertThat(lag()).isPositive();
 
@@ -267,7 +283,7 @@ class ExpiryTest extends WithGateway {
     server.segmentSize = 1_000;
     leave(1_000);
 
-    assertThat(after(1)).isEmpty();
+    assertThat(whatFitsAfter(1)).isEmpty();
   }
 
   @Test
@@ -394,8 +410,15 @@ class ExpiryTest extends WithGateway {
     return Double.parseDouble(line.substring(name.length()));
   }
 
-  /// The pairs once some days have passed, and all that fits the disks is swept.
+  /// The pairs once some days have passed, and every sweep has ended.
   private List<String> after(int days) {
+    List<String> pairs = whatFitsAfter(days);
+    assertThat(read().sweeps()).isEmpty();
+    return pairs;
+  }
+
+  /// The same, but sweeps may still wait for room on the disks.
+  private List<String> whatFitsAfter(int days) {
     server.today = server.today.plusDays(days);
     do {
       server.sweeper.run();

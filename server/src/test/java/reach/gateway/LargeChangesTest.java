@@ -1,19 +1,24 @@
 package reach.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.manifest.client.DiskRoom;
 
 class LargeChangesTest extends WithGateway {
   @Test
@@ -134,12 +139,42 @@ class LargeChangesTest extends WithGateway {
   @Test
   void anErasureNeedsRoomForItsShareOfThePairs() {
     json(server.upload("segment,household\na,1\n"), 200);
-    server.segmentSize = 3_000;
-    leave(2_000, 2);
+    server.segmentSize = 3_000_000;
+    leave(2_000_000, 2_000);
 
-    String both = "{\"households\":[\"1\",\"2\"]}";
-    assertThat(problem(server.post("/v1/erasures", both), 503)).contains("disks");
-    json(server.post("/v1/erasures", "{\"households\":[\"1\"]}"), 200);
+    assertThat(problem(erase(2_000), 503)).contains("disks");
+    json(erase(1_000), 200);
+  }
+
+  @Test
+  void aSmallErasureIsNeverHeldBack() {
+    json(server.upload("segment,household\na,1\n"), 200);
+    leave(0, 2_000);
+
+    server.segmentSize = 3_000_000;
+    json(erase(100), 200);
+    server.segmentSize = 30_000;
+    json(erase(1_000), 200);
+  }
+
+  @Test
+  void aChangeThatRanOutOfTimeKeepsItsRoom() {
+    leave(1_000);
+    var room = new DiskRoom(server.backend.manifest(), 1);
+    Supplier<Void> unanswered =
+        () -> {
+          throw new Refusal(Reason.UNAVAILABLE, "timed out");
+        };
+
+    assertThatThrownBy(() -> room.reserve(1, 100, Deadline.after(Duration.ZERO), unanswered))
+        .hasMessage("timed out");
+
+    assertThat(room.has(1, 100)).isFalse();
+  }
+
+  private HttpResponse<String> erase(int households) {
+    List<String> ids = IntStream.range(0, households).mapToObj("\"h%d\""::formatted).toList();
+    return server.post("/v1/erasures", "{\"households\":" + ids + "}");
   }
 
   private HttpResponse<String> remove(String key) {

@@ -9,6 +9,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
 import reach.manifest.Bulletin;
+import reach.runtime.Timing;
 
 /// Holds back a commit, revert, removal or expiry that the shards' disks may have no room for. Its
 /// changes are kept for pins, so even a deletion first takes room, and replicas that run out stop.
@@ -66,9 +67,9 @@ public final class DiskRoom {
     takenBytes += lately.getLast().replicaBytes;
   }
 
-  /// Requires room and takes it, for changes that do not take turns. A refused change gives it
-  /// back. If it was saved all the same, its repeat takes the room again.
-  public <T> T reserve(long segments, long pairs, Supplier<T> change) {
+  /// Requires room, and takes it from the start of a change until that is reported. A refused
+  /// change gives it back, unless it ran out of time and so may have been saved.
+  public <T> T reserve(long segments, long pairs, Deadline deadline, Supplier<T> change) {
     Taken taken;
     synchronized (this) {
       require(segments, pairs);
@@ -76,10 +77,16 @@ public final class DiskRoom {
       taken = lately.getLast();
     }
     try {
-      return change.get();
+      T saved = change.get();
+      take(segments, pairs);
+      return saved;
     } catch (Refusal refusal) {
-      giveBack(taken);
+      if (refusal.inDoubt() && deadline.remaining().compareTo(Timing.QUICK_TIMEOUT) < 0) {
+        take(segments, pairs);
+      }
       throw refusal;
+    } finally {
+      giveBack(taken);
     }
   }
 
