@@ -22,6 +22,9 @@ A union of all copies has the same fault, and would change a store outside the l
 **What no fix can tell.** Let two copies agree, and the third have more pairs of one day. A sweep that dated the third's pairs anew leaves just the same files as one renewal that both others lost.
 The first takes no fault, and the second a mend in a cluster with no whole copy, a purge, and a copy of the result. So the two win, and `twoCopiesThatLostTheRenewalsOfOneDayDoNotOutvoteASoundOne` is expected to fail.
 For the same reason, two copies with overdue pairs win once the third has expired all the reverted ones, or has merged its days on 0.8.0.
+A second look for evidence found none. A sweep sets each undated pair's day, and a renewal becomes the same record once it is merged with the pair's first. No file tells of a mend.
+`ComparisonTest.aRenewedCopyAndOneThatWasDatedAnewGiveTheSameDigests` shows that the digests are equal, before and after the older days expire. So a rule on digests that passed one of the three expected failures would pick the harmed copy in its mirror image.
+Change logs do differ, but go after a pin period, so reading them was not built.
 
 **Cost.** No copy is healed until all holders run 0.8.0. Until `reach upgrade`, `status` waits for a read of every replica with days, and up to 3 s for a peer on 0.7.0.
 

@@ -11,3 +11,5 @@
 **A mistake.** A block first counted as if all its pairs were due, so [a large segment stopped its rule](large-segment-stops-expiry.md).
 
 **Tests.** `ExpiryTest.aSweepWaitsForRoomOnTheShardsDisksAndLetsOtherRulesPass` and the one after it.
+
+**An option that lost later.** A sweep may use the reserve at which adds stop, so adds can be refused until its pins expire. Keeping it out of that reserve would stop expiry on just the disks where adds have stopped, and expiry is what gives their room back.

@@ -337,6 +337,23 @@ class ComparisonTest {
     }
   }
 
+  /// Why the three above fail: with the harm on the other side, the copies give the same digests.
+  @Test
+  void aRenewedCopyAndOneThatWasDatedAnewGiveTheSameDigests() throws IOException {
+    try (Store renewed = filled("renewed");
+        Store datedAnew = filled("dated anew")) {
+      IntStream.range(0, 100).forEach(i -> renew(renewed, "h" + 4 * i, DAY + 20));
+      apply(datedAnew, new Change.Redate(Days.NONE, RoaringBitmap.bitmapOf(SEGMENTS[0])));
+
+      for (int today : new int[] {DAY + 20, DAY + 30}) {
+        apply(renewed, new Change.Expire(today, 30, RoaringBitmap.bitmapOf(SEGMENTS)));
+        apply(datedAnew, new Change.Expire(today, 30, RoaringBitmap.bitmapOf(SEGMENTS)));
+        assertThat(datedAnew.digest(datedAnew.applied(), 0, Integer.MAX_VALUE))
+            .isEqualTo(renewed.digest(renewed.applied(), 0, Integer.MAX_VALUE));
+      }
+    }
+  }
+
   private void assertRenewalsOutlastAMajority(int days) throws IOException {
     try (Store sound = filled("sound");
         Store harmed = filled("harmed")) {
