@@ -27,6 +27,9 @@ import reach.store.table.TablesFormat.Glimpse;
 /// The households of some buckets, as far as one copy's tables and logs still show them. What comes
 /// from a damaged frame is a guess.
 final class LeftTables {
+  /// Each takes about 1 kB of heap in a copy that compares three.
+  private static final long HOUSEHOLDS_AT_ONCE = 30_000;
+
   /// A bucket of the saved tables.
   ///
   /// @param at where it begins in its frame, if that is damaged
@@ -63,6 +66,17 @@ final class LeftTables {
             }
           });
     }
+  }
+
+  /// The logs may have far more households than the tables, or far fewer may have a pair.
+  static int bucketsAtOnce(Index index) {
+    long bytes =
+        index.tablesBytes() + index.afterTables().stream().mapToLong(Generation::logBytes).sum();
+    long mostHouseholds = 1 + bytes / (Long.BYTES + Integer.BYTES);
+    return Math.clamp(
+        HouseholdNumbers.BUCKETS * HOUSEHOLDS_AT_ONCE / mostHouseholds,
+        1,
+        HouseholdNumbers.BUCKETS);
   }
 
   /// A file that is gone has none.

@@ -22,10 +22,11 @@ record SameRows(Index index, Donors donors) {
   private record Pair(Household household, int segment) {}
 
   boolean confirm(BitSet buckets) throws IOException {
+    int most = Math.min(LostPairs.MOST_BUCKETS, LeftTables.bucketsAtOnce(index));
     for (int first = buckets.nextSetBit(0), last;
         first >= 0;
         first = buckets.nextSetBit(last + 1)) {
-      last = Math.min(buckets.nextClearBit(first), first + LostPairs.MOST_BUCKETS) - 1;
+      last = Math.min(buckets.nextClearBit(first), first + most) - 1;
       if (!confirm(new Region(0, Integer.MAX_VALUE - 1, first, last))) {
         return false;
       }

@@ -57,11 +57,7 @@ final class TablesDraft {
     this.counts = counts;
     this.donors = donors;
     snapshot = index.newestBegun();
-    askedBuckets = bucketsToAsk(index);
-  }
-
-  static int bucketsToAsk(Index index) {
-    return Math.clamp(BUCKETS * ASKED_BYTES / index.tablesBytes(), 1, BUCKETS);
+    askedBuckets = Math.clamp(BUCKETS * ASKED_BYTES / index.tablesBytes(), 1, BUCKETS);
   }
 
   /// @param before the sound content of the frame before it, or nothing

@@ -90,7 +90,7 @@ final class VotedTables {
     boolean deduced;
     try (Disk.Output output = folder.disk().open(file.path(), 0)) {
       var format = new TablesFormat(file, output);
-      int step = TablesDraft.bucketsToAsk(index);
+      int step = LeftTables.bucketsAtOnce(index);
       for (int first = 0; first < BUCKETS; first += step) {
         int end = Math.min(BUCKETS, first + step);
         writeBuckets(new Donors.Buckets(first, end, index.newestBegun()), format);
