@@ -1,5 +1,6 @@
 package reach.store.engine.mend;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -60,8 +61,7 @@ final class LeftTables {
           generation.logBytes(),
           frame -> {
             if (frame.isSound()) {
-              LogFormat.outlineOf(frame.content()).numbered().stream()
-                  .filter(each -> wanted.has(Numbering.bucketOf(each)))
+              wantedOf(LogFormat.outlineOf(frame.content()).numbered()).stream()
                   .forEach(each -> replay(each, later, saved != null));
             }
           });
@@ -87,6 +87,16 @@ final class LeftTables {
     } catch (NoSuchFileException _) {
       // Other copies may have what it had.
     }
+  }
+
+  private Households wantedOf(Households all) {
+    var places = new IntArrayList();
+    for (int at = 0; at < all.size(); at++) {
+      if (wanted.has(HouseholdNumbers.bucketAt(all.positions()[at]))) {
+        places.add(at);
+      }
+    }
+    return all.select(places.toIntArray());
   }
 
   private void read(FramePatcher.Found frame) {

@@ -35,9 +35,6 @@ import reach.wire.WireWriter;
 /// households from what is left of the frame and from another copy. That copy may number them
 /// otherwise, so a draft counts only if it has the frame's checksum.
 final class TablesDraft {
-  /// About how much of the tables one request is for.
-  private static final long ASKED_BYTES = 1 << 20;
-
   /// The copy that a draft takes its households from.
   ///
   /// @param ahead whether to suppose that it lists some which this one has yet to get
@@ -57,7 +54,7 @@ final class TablesDraft {
     this.counts = counts;
     this.donors = donors;
     snapshot = index.newestBegun();
-    askedBuckets = Math.clamp(BUCKETS * ASKED_BYTES / index.tablesBytes(), 1, BUCKETS);
+    askedBuckets = LeftTables.bucketsAtOnce(index);
   }
 
   /// @param before the sound content of the frame before it, or nothing

@@ -8,10 +8,10 @@ import java.util.Map;
 final class Votes<T> {
   private static final int CERTAIN = 1_000;
 
-  /// What it takes for a claim to be believed.
+  /// What it takes at least for a claim to be believed. The likeliest to do comes first.
   enum Quorum {
-    A_SOUND_FRAME(CERTAIN),
     TWO_DAMAGED_FRAMES(2),
+    A_SOUND_FRAME(CERTAIN),
     ONE_DAMAGED_FRAME(1);
 
     private final int votes;
