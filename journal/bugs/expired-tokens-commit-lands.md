@@ -18,6 +18,6 @@ A time on every entry would say no more, and change the format of all.
 **Limit.** A change is judged when the leader logs it. Raft then still has to copy it, which no check can follow.
 
 **Cost.** One command, and one field in the checkpoint, at level 8. The leader goes through the tokens for each entry.
-Its clock now counts too. In an independent test, a leader that was an hour ahead refused the batches of a token with 50 minutes left, until the lead moved. Without a shared clock it cannot tell that from a commit that was held for an hour.
+At first it went by its own clock alone, which [refused valid tokens](fast-leader-refuses-valid-tokens.md).
 
 **Tests.** `BearerTest`, and `CatalogTest.theLeadersPrefaceComesBeforeACommandAndLeavesItItsOwnResult`.

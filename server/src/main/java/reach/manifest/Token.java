@@ -68,7 +68,11 @@ public record Token(
   }
 
   public boolean hasExpired() {
-    return Instant.now().toEpochMilli() >= endMillis();
+    return hasExpiredAt(Instant.now());
+  }
+
+  public boolean hasExpiredAt(Instant time) {
+    return time.toEpochMilli() >= endMillis();
   }
 
   public long endMillis() {

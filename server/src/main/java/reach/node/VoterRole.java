@@ -104,7 +104,9 @@ final class VoterRole implements AutoCloseable {
   }
 
   private void startParts() throws IOException {
-    ManifestMachine machine = new ManifestMachine(config);
+    VotersClock clock = VotersClock.serve(anyIncarnation, InstantSource.system());
+    parts.own(new Loop(anyIncarnation.scheduler(), "voters-clock")).start(clock::poll);
+    ManifestMachine machine = new ManifestMachine(config, clock);
     var forks = new PendingForks(anyIncarnation);
     var losses = new LossRecorder(anyIncarnation, machine);
     GoneNodes gone = tracker.readGoneNodes();

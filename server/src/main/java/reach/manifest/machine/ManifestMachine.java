@@ -4,6 +4,8 @@ import static reach.base.Checks.broken;
 import static reach.base.Checks.invariant;
 import static reach.base.Checks.require;
 
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -110,6 +112,7 @@ public final class ManifestMachine implements StateMachine {
   private static final int REMEMBERED_FOLDERS = 1_000;
 
   private final Watermark committed = new Watermark(0);
+  private final InstantSource clock;
   private Layout layout;
   private Timeline timeline;
   private BlockLog log = new BlockLog();
@@ -146,8 +149,18 @@ public final class ManifestMachine implements StateMachine {
     this(config, SketchSpec.DEFAULT);
   }
 
+  /// @param clock tells a leader which tokens have expired. Applying a command never reads it.
+  public ManifestMachine(NodeConfig config, InstantSource clock) {
+    this(config, SketchSpec.DEFAULT, clock);
+  }
+
   /// @param spec governs until the history is founded
   ManifestMachine(NodeConfig config, SketchSpec spec) {
+    this(config, spec, InstantSource.system());
+  }
+
+  private ManifestMachine(NodeConfig config, SketchSpec spec, InstantSource clock) {
+    this.clock = clock;
     layout = Layout.first(config);
     timeline = new Timeline(0, 0, List.of(), List.of(new ActiveSpec(1, 0, spec)));
   }
@@ -194,9 +207,10 @@ public final class ManifestMachine implements StateMachine {
 
   @Override
   public synchronized List<byte[]> preface() {
+    Instant now = clock.instant();
     long ended =
         layout.view().tokens().stream()
-            .filter(Token::hasExpired)
+            .filter(token -> token.hasExpiredAt(now))
             .mapToLong(Token::endMillis)
             .max()
             .orElse(0);

@@ -2,6 +2,7 @@ package reach.manifest.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,17 @@ class BearerTest {
     apply(new Command.Commit(block, List.of(ChangeRequest.PLAIN.sentWith(ended.sha256()))));
 
     assertThat(machine.progress().snapshot()).isZero();
+  }
+
+  @Test
+  void theVotersTimeEndsATokenAndNotThatOfTheLeadersMachine() {
+    var token = new Token("bob", Token.Role.PRODUCER, "02", null, new Token.Term(60, 1));
+    apply(new Command.AddToken(machine.layout().view().version(), token));
+    var outvoted = new ManifestMachine(Configs.of(4, 4, 2), () -> Instant.EPOCH);
+    outvoted.restore(machine.save());
+
+    assertThat(machine.preface()).hasSize(1);
+    assertThat(outvoted.preface()).isEmpty();
   }
 
   @Test
