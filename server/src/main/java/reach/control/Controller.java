@@ -10,6 +10,7 @@ import reach.log.LoadExpiry;
 import reach.manifest.Audit;
 import reach.manifest.BlockPage;
 import reach.manifest.ClusterStatus;
+import reach.manifest.client.LeaderLinks;
 import reach.manifest.client.ManifestClient;
 import reach.manifest.machine.ManifestMachine;
 import reach.rpc.Transport;
@@ -84,6 +85,7 @@ public final class Controller implements AutoCloseable {
                     .get(deadline)
                     .withWarnings(warnings.get())
                     .withWarnings(machine.expiry().warnings())));
+    controller.serveAsLeader(LeaderLinks.METHOD, LeaderLinks.handler(manifest));
     controller.loop.start(controller::step);
     return controller;
   }

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import reach.base.Refusal;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
 import reach.manifest.Command;
+import reach.manifest.client.Administration;
 import reach.manifest.machine.ManifestMachine;
 import reach.runtime.Host;
 import reach.shard.HeldHouseholds;
@@ -83,6 +85,36 @@ class MembershipTest {
           assertThat(cluster.status().nodes().get(missed).alive()).isFalse();
           cluster.network.heal();
         });
+  }
+
+  @Test
+  void aNodeThatTheLeaderMissesGetsNoVote() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    play(
+        FOUR_OF_EACH,
+        cluster -> {
+          for (int voter = 0; voter < 3; voter++) {
+            cluster.network.cut("n" + voter, "n" + (4 + voter));
+            cluster.network.cut("n" + (4 + voter), "n" + voter);
+          }
+          cluster.passSeconds(Cluster.DEAD_SECONDS / 2);
+          int leader = Integer.parseInt(cluster.raft.leader().toString().substring(1));
+          String missed = "n" + (4 + leader);
+
+          String answer = cluster.on(cluster.node("n3"), node -> giveVote(node, missed));
+          assertThat(answer).contains("the leader cannot reach " + missed);
+          cluster.network.heal();
+        });
+  }
+
+  private static String giveVote(SimNode asked, String joining) {
+    try {
+      new Administration(asked.manifest)
+          .changeVoters(joining, null, asked.process.after(Duration.ofSeconds(30)));
+      return "accepted";
+    } catch (Refusal refusal) {
+      return refusal.detail();
+    }
   }
 
   @Test

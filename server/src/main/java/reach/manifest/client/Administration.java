@@ -38,6 +38,7 @@ import reach.manifest.machine.ViewChanges;
 import reach.manifest.machine.VoterChanges;
 import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 
 /// What an operator asks of the catalog: rollouts, tokens, drains and the cluster's status.
 public record Administration(ManifestClient manifest, @Nullable Sender sender) {
@@ -270,6 +271,7 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
           VoterSet next = VoterChanges.begin(known, add, remove);
           if (known.voters().changing().isEmpty()) {
             VoterChanges.requireQuorum(next, down(deadline));
+            requireLinkFromLeader(next.joining(), deadline);
           }
           Member joining = next.joining();
           if (joining != null && !next.equals(known.voters())) {
@@ -278,6 +280,17 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
           return submitAndMark(
               new Command.ChangeVoters(known.voters().version(), add, remove), deadline);
         });
+  }
+
+  private void requireLinkFromLeader(@Nullable Member joining, Deadline deadline) {
+    if (joining != null
+        && FormatLevel.current() >= FormatLevel.SECOND
+        && !LeaderLinks.reaches(manifest, joining, deadline)) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "the leader cannot reach %s directly, so a vote for it would risk the quorum; mend that link first"
+              .formatted(joining.name()));
+    }
   }
 
   private void requireFitToVote(Member node, Deadline deadline) {

@@ -27,7 +27,7 @@ public final class LeaderRelay {
 
   /// The methods that have a [#relayed] form, from format level 8 on.
   static final List<String> METHODS =
-      List.of(BlockPage.METHOD, BlockPage.POLL_METHOD, Audit.METHOD);
+      List.of(BlockPage.METHOD, BlockPage.POLL_METHOD, Audit.METHOD, LeaderLinks.METHOD);
 
   private final Host host;
   private final ManifestClient manifest;

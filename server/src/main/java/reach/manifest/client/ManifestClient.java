@@ -262,7 +262,7 @@ public final class ManifestClient implements ManifestReader {
   }
 
   /// The same for any nodes.
-  private Map<String, Refusal> ping(List<Member> nodes, Deadline deadline) {
+  Map<String, Refusal> ping(List<Member> nodes, Deadline deadline) {
     Deadline brief = deadline.atMost(Timing.BRIEF_TIMEOUT);
     var pings = nodes.stream().map(node -> transport.ping(node.rpc(), brief)).toList();
     var silent = new LinkedHashMap<String, Refusal>();
@@ -421,7 +421,7 @@ public final class ManifestClient implements ManifestReader {
   }
 
   /// A bulletin shows who leads, but not that this node can call it. A wrong yes costs only a hop.
-  private boolean leaderIsOutOfReach(Deadline deadline) {
+  boolean leaderIsOutOfReach(Deadline deadline) {
     List<Member> leader = layout.named(List.of(bulletin.leader()));
     return !ping(leader, deadline.atMost(Timing.RELAY_HEDGE_DELAY)).isEmpty();
   }
