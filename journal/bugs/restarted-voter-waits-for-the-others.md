@@ -8,6 +8,7 @@ This was examined and left as it is. The [guarantees](../../docs/guarantees.md#w
 |---|---|
 | With three voters, one is down and another restarts. With five, two are down and a third restarts. | The restarted voter may be on an image of its volume, which nothing on that disk reveals. It and the absent voters are a majority, so they may be all that had the newest commit. Those that answer look the same either way, so no rule over the voters' reports is both safe and live. |
 | Most voters restart while three log nodes are dead. | Any three log nodes may hold the only marks of an acknowledged batch, and the voters' disks may all be old. The same two cases look alike. |
+| Most voters restart while the only node that does not vote is dead. | If all the voters are on images, that node has the only later mark. Going on without it [lost a batch](six-nodes-lose-a-batch-on-images.md). |
 | Every voter loses its `roster` while drained log nodes are off. | It does not show. The voters' checkpoints name the drains, and `DrainedFoundersIT` covers that. |
 
 **The option that lost,** not built. In the first case the voters could begin a new era and go by the commit marks, as they do when most have restarted. But the marks have [gaps](../../docs/catalog.md#old-disks) that today need most voters' disks to be old.
@@ -23,8 +24,8 @@ One old disk would then be enough. An operator who knows that the disk is its ow
 
 Each of them also fails after a power cut, which is when most voters restart. A true proof needs a counter off the machine, and the other nodes' marks are that counter.
 
-**Cost.** Nothing was changed, so nothing is slower. Keeping the rule costs availability: in the first two cases every request is refused until an absent node returns, is replaced by one with an empty disk, or an operator accepts the loss.
+**Cost.** Nothing was changed, so nothing is slower. Keeping the rule costs availability: in the first three cases every request is refused until an absent node returns, is replaced by one with an empty disk, or an operator accepts the loss.
 Five voters make the first case need three faults at once.
 
 **Tests.** `RecoveryRulesTest.aSilentVoterIsAwaitedAndThenLeftInAnOlderTerm` and `theCheckOfOldDisksFailsWithoutAnyOnePartOfTheMarks`.
-`aVoterThatRestartsOnItsOwnDiskGoesOnWhileOneOfThreeIsDown` and `votersThatRestartOnTheirOwnDisksGoOnWhileThreeLogNodesAreDead` are expected to fail.
+`aVoterThatRestartsOnItsOwnDiskGoesOnWhileOneOfThreeIsDown`, `votersThatRestartOnTheirOwnDisksGoOnWhileThreeLogNodesAreDead` and `votersThatRestartOnTheirOwnDisksGoOnWhileTheOnlyOtherNodeIsDead` are expected to fail.
