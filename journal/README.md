@@ -340,6 +340,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Pods whose certificate had expired could not be rolled](bugs/expired-pods-cannot-be-rolled.md)
 - [A commit that was held up landed after its token had expired](bugs/expired-tokens-commit-lands.md)
 - [More failed exports replaced their segments](bugs/failed-parts-replace-segments.md)
+- [A leader whose clock ran ahead refused valid tokens](bugs/fast-leader-refuses-valid-tokens.md)
 - [`scripts/faults` did not compile](bugs/fault-script-does-not-compile.md)
 - [Twenty UUID segments were taken for swapped columns](bugs/few-uuid-segments-look-swapped.md)
 - [A finished partition was refused while another was written](bugs/finished-partition-is-refused.md)
@@ -394,6 +395,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A move whose target could not copy was never cancelled](bugs/move-that-cannot-copy-pins-the-log.md)
 - [A move to a third lagging node stuck](bugs/move-to-a-third-lagging-node-sticks.md)
 - [A plan with a budget missed the one worth that spends it well](bugs/narrow-range-of-worths.md)
+- [A node that was cut off from the leader was given a vote](bugs/node-that-the-leader-misses-gets-a-vote.md)
 - [Under lowest billing, plans left out segments that pay for themselves](bugs/self-paying-segments-are-left-out.md)
 - [A family among 220,000 like segments left plans at 90% to 95%](bugs/family-in-a-vast-crowd.md)
 - [A new case of digests let erased households back in](bugs/new-case-undoes-an-erasure.md)
