@@ -13,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.load.folder.Inputs;
 
 /// The lists, columns, IDs and file names that other tools write.
@@ -175,7 +174,15 @@ class ExportsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"type,ID,0", "flag,10,0", "grade,ABCD,4", "flag,012,3", "homeowner,01,2"})
+  @CsvSource({
+    "type,ID,0",
+    "flag,10,0",
+    "grade,ABCD,4",
+    "flag,012,3",
+    "homeowner,01,2",
+    "tier,AD,2",
+    "type,AD,0"
+  })
   void codesAreJudgedOverAllThePartsOfAnExport(String name, String codes, int pairs)
       throws IOException {
     for (int part = 0; part < codes.length(); part++) {
@@ -221,10 +228,54 @@ class ExportsTest {
   }
 
   @Test
-  @ExpectedToFail("a flag is judged by its column, without the op of each row")
   void rowsThatSayAddButAllLackConsentAreRefused() {
     String text = "segment,household,op,consent\na,h1,add,false\n";
     assertThat(Loaded.text(text, "--op-column", "op").report().errors()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "segment,household,consent,op\na,h1,%s,add\na,h2,%s,remove\n",
+        "{'segment':'a','household':'h1','consent':%s,'op':'add'}\n"
+            + "{'segment':'a','household':'h2','consent':%s,'op':'remove'}\n"
+      })
+  void onlyRemovalsMayLackConsent(String form) {
+    String text = form.replace('\'', '"');
+    assertThat(Loaded.text(text.formatted(true, false), "--op-column=op").saved()).hasSize(2);
+    assertThat(Loaded.text(text.formatted(false, false), "--op-column=op").refusal())
+        .contains("--ignore-column \"consent");
+  }
+
+  @Test
+  void aPartitionWithoutConsentMayHoldOnlyRemovals() throws IOException {
+    write("consent=false/part-0.csv", "segment,household,op\na,h1,remove\n");
+    assertThat(Loaded.file(folder, "--op-column=op").saved()).hasSize(1);
+    write("consent=false/part-0.csv", "segment,household,op\na,h1,remove\na,h2,add\n");
+    assertThat(Loaded.file(folder, "--op-column=op").refusal()).contains("consent");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "marketing_consent,false,true",
+    "consent_status,denied,granted",
+    "consent,Not Given,pending",
+    "opt_in_status,N,Y",
+    "hasGdprConsent,0,1"
+  })
+  void consentHasManySpellings(String name, String no, String other) {
+    String text = "segment,household," + name + "\na,h1,%s\na,h2,%s\n";
+    assertThat(Loaded.text(text.formatted(no, no)).refusal()).contains(name);
+    assertThat(Loaded.text(text.formatted(other, no)).refusal()).contains(name);
+    assertThat(Loaded.text(text.formatted(other, other)).saved()).hasSize(2);
+    assertThat(Loaded.text(text.formatted(no, no), "--remove").saved()).hasSize(2);
+  }
+
+  @Test
+  void aNoToSomethingElseEndsNoRow() {
+    String names = "sms_consent,needs_consent,double_opt_in,loan,status";
+    assertThat(Loaded.text("segment,household," + names + "\na,h1,N,N,N,denied,declined\n").saved())
+        .hasSize(1);
   }
 
   @Test

@@ -2,6 +2,7 @@ package reach.load.parquet;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,9 +19,15 @@ import reach.load.row.OtherColumns;
 ///
 /// @param largestPage the most bytes to unpack on the heap
 /// @param atRow is told each row's number before its values are checked
-record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, LongConsumer atRow) {
+record ParquetOthers(
+    ParquetFile file, OtherColumns others, Removals ops, long largestPage, LongConsumer atRow) {
   private static final Set<ParquetType> TEXTS =
       Set.of(ParquetType.BARE, ParquetType.TEXT, ParquetType.JSON);
+
+  /// Finds the rows of a row group that are no adds, counting from 0.
+  interface Removals {
+    BitSet in(ParquetFile group) throws IOException;
+  }
 
   /// A column of text to search.
   private record Leaf(ParquetField field, String path, boolean holdsNames) {}
@@ -35,8 +42,9 @@ record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, Lo
     leaves.removeIf(leaf -> !isSearched(leaf.field, leaf.path));
     long rowsBefore = 0;
     for (RowGroup group : file.groups()) {
+      BitSet removals = leaves.isEmpty() ? new BitSet() : ops.in(file.only(group));
       for (Leaf leaf : leaves) {
-        read(leaf, file.only(group), rowsBefore);
+        read(leaf, file.only(group), removals, rowsBefore);
       }
       rowsBefore += group.num_rows;
     }
@@ -88,9 +96,15 @@ record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, Lo
     };
   }
 
-  private void read(Leaf leaf, ParquetFile group, long rowsBefore) throws IOException {
+  private void read(Leaf leaf, ParquetFile group, BitSet removals, long rowsBefore)
+      throws IOException {
     try (var memory = new PageMemory(largestPage)) {
-      scan(ParquetColumn.ofText(group, leaf.field, memory), leaf, rowsBefore, group.rows());
+      scan(
+          ParquetColumn.ofText(group, leaf.field, memory),
+          leaf,
+          removals,
+          rowsBefore,
+          group.rows());
     } catch (OutOfMemoryError _) {
       throw unsearched(leaf.path, "it needs more memory, as from REACH_JAVA_OPTIONS=-Xmx16g");
     }
@@ -103,10 +117,11 @@ record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, Lo
             .formatted(name, cause, name));
   }
 
-  private void scan(ParquetColumn column, Leaf leaf, long rowsBefore, long rows)
+  private void scan(ParquetColumn column, Leaf leaf, BitSet removals, long rowsBefore, long rows)
       throws IOException {
     for (long row = 1; row <= rows; row++) {
       atRow.accept(rowsBefore + row);
+      others.setRowAdds(row > removals.length() || !removals.get((int) row - 1));
       for (String value : column.next()) {
         if (leaf.holdsNames) {
           var _ = others.checkField(leaf.path, value);

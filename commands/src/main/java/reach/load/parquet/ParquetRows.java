@@ -2,6 +2,7 @@ package reach.load.parquet;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -56,17 +57,21 @@ public final class ParquetRows {
 
   /// Returns how many rows there were.
   private long readRows(RowSink sink, long rowsBefore) throws IOException {
-    ParquetColumn segments = reader(columns.segment());
-    ParquetColumn households = reader(columns.household());
+    ParquetColumn segments = reader(file, columns.segment());
+    ParquetColumn households = reader(file, columns.household());
     if (households != null && households.isList()) {
       throw BadInput.householdLists();
     }
-    ParquetColumn ops = columns.hasOp() ? reader(columns.op()) : null;
+    ParquetColumn ops = columns.hasOp() ? reader(file, columns.op()) : null;
     if (ops != null && ops.isList()) {
       throw BadInput.opNotText();
     }
     new ParquetOthers(
-            file, columns.others(), LARGEST_OTHER_PAGE, row -> sink.atRow(rowsBefore + row))
+            file,
+            columns.others(),
+            this::removalsIn,
+            LARGEST_OTHER_PAGE,
+            row -> sink.atRow(rowsBefore + row))
         .check(fields);
     var lists = new SegmentLists(options, sink.listSigns());
     long rows = file.rows();
@@ -83,7 +88,7 @@ public final class ParquetRows {
       String household = next(households, columns.household()).household(name(columns.household()));
       pairs.checkRecord(
           names, columns, household, cell instanceof JsonCell.Items ? List.of() : ids);
-      sink.row(household, ids, columns.hasOp() && next(ops, columns.op()).removes());
+      sink.row(household, ids, columns.hasOp() && nextRemoves(ops));
       if (row % ROWS_BETWEEN_PROGRESS == 0) {
         sink.progress(file.start() + (long) (row * bytesPerRow));
       }
@@ -91,9 +96,26 @@ public final class ParquetRows {
     return rows;
   }
 
+  private boolean nextRemoves(@Nullable ParquetColumn ops) throws IOException {
+    JsonCell op = next(ops, columns.op());
+    columns.startRow(op);
+    return op.removes();
+  }
+
+  private BitSet removalsIn(ParquetFile group) throws IOException {
+    var removals = new BitSet();
+    if (columns.hasOp()) {
+      ParquetColumn ops = reader(group, columns.op());
+      for (int row = 0, rows = Math.toIntExact(group.rows()); row < rows; row++) {
+        removals.set(row, !next(ops, columns.op()).adds());
+      }
+    }
+    return removals;
+  }
+
   /// Null for a column that the path or an option supplies.
-  private @Nullable ParquetColumn reader(int column) {
-    return columns.isStored(column) ? ParquetColumn.ofIds(file, fields.get(column), options) : null;
+  private @Nullable ParquetColumn reader(ParquetFile rows, int column) {
+    return columns.isStored(column) ? ParquetColumn.ofIds(rows, fields.get(column), options) : null;
   }
 
   private String name(int column) {

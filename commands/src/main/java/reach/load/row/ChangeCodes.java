@@ -16,6 +16,11 @@ public final class ChangeCodes {
   /// Each set in the order of its characters.
   private static final Pattern OF_CHANGES = Pattern.compile("DIU?|DU|AC?DM?U?|CDR?U?|AR|\\+-");
 
+  /// The names of columns whose letters are known to be no changes, however few of them occur.
+  private static final Pattern OF_GRADES =
+      Pattern.compile(
+          "(?!.*(change|chg|cdc|delta)).*(tier|grade|band|rating|rank|class|level|party|zone|variant|group|cohort)");
+
   private static final Pattern YES_OR_NO = Pattern.compile("(?i)yes|no|true|false");
   private static final Pattern GAP =
       Pattern.compile("(?i)\\\\N|[(<#]?(null|n/?a)[)>]?|none|nil|unknown");
@@ -35,18 +40,27 @@ public final class ChangeCodes {
     private final Function<String, BadInput> refusal;
     private final SortedSet<String> codes = new TreeSet<>();
     private final Flag flag;
+    private final boolean hasGrades;
     private boolean hasOtherValues;
     private boolean isUnsorted;
     private String last = "";
     private long values;
 
-    private Column(Flag flag, Function<String, BadInput> refusal) {
+    private Column(String name, Flag flag, Function<String, BadInput> refusal) {
+      hasGrades = OF_GRADES.matcher(Schema.plain(name)).matches();
       this.flag = flag;
       this.refusal = refusal;
     }
 
+    boolean isFlag() {
+      return flag != Flag.NONE;
+    }
+
     void note(String written) {
-      boolean isFlag = flag != Flag.NONE;
+      if (flag.isDeniedBy(written)) {
+        throw refusal.apply("says " + BadInput.quote(written));
+      }
+      boolean isFlag = isFlag();
       if (isFlag && !hasOtherValues && GAP.matcher(written).matches()) {
         return;
       }
@@ -64,7 +78,8 @@ public final class ChangeCodes {
 
     private void judge() {
       String all = String.join("", codes);
-      if (!hasOtherValues && (OF_CHANGES.matcher(all).matches() || flag.endsSomeRow(all))) {
+      boolean marksChanges = !hasGrades && OF_CHANGES.matcher(all).matches();
+      if (!hasOtherValues && (marksChanges || flag.endsSomeRow(all))) {
         throw refusal.apply(
             "has only %s, which may mark rows as %s"
                 .formatted(
@@ -80,7 +95,7 @@ public final class ChangeCodes {
 
   /// @param refusal is given what was found
   Column of(String name, Flag flag, Function<String, BadInput> refusal) {
-    Column column = columns.getOrDefault(name, new Column(flag, refusal));
+    Column column = columns.getOrDefault(name, new Column(name, flag, refusal));
     if (columns.size() < MOST_COLUMNS) {
       columns.put(name, column);
     }

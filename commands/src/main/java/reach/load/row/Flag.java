@@ -17,12 +17,21 @@ enum Flag {
           "(meta(data)?|attributes|properties|props|data|payload|flags|privacy)?"
               + "(is|has|row|record)?(flag|flg|ind|indicator|status"
               + "|(?<keeps>valid|enabled|live|keep|present|included?|in(segment|audience|list)|membership"
-              + "|eligible|qualified|subscribed|consent(ed|given|status)?|opt(ed)?in)"
+              + "|eligible|qualified|subscribed"
+              // Consent to another channel, such as `sms_consent`, says nothing of advertising.
+              + "|(marketing|ads?|advertising|targeting|tracking|profiling|personali[sz]ation|sharing"
+              + "|cookies?|gdpr|ccpa|tcf|user|customer|household|has|is){0,3}"
+              + "(consent(ed)?|opt(ed)?in)(given|granted|status|state|(to|for)?(marketing|ads|advertising))?)"
               + "|(?<ends>disabled|excluded?|ended|exited|left|dropped|cancell?ed|archived|revoked|void(ed)?))"
               + "(flag|flg|ind|yn)?");
 
   /// Yes, no and unknown. Beside any other code they are grades or counts.
   private static final Pattern ANSWERS = Pattern.compile("[1TY0FNU?-]+");
+
+  private static final Pattern DENIAL =
+      Pattern.compile(
+          "(?i)(consent[ _-]?(status_)?)?(den(y|ied)|declined?|refused?|reject(ed)?|withdrawn|withheld)"
+              + "|not?[ _-]?(consent(ed)?|given|granted|opted[ _-]?in)");
 
   private final Pattern ending;
 
@@ -36,6 +45,11 @@ enum Flag {
       return NONE;
     }
     return name.group("keeps") != null ? KEEPS : name.group("ends") != null ? ENDS : EITHER;
+  }
+
+  /// Whether a value is a word that ends its row, whatever the other rows say.
+  boolean isDeniedBy(String value) {
+    return this == KEEPS && DENIAL.matcher(value).matches();
   }
 
   /// @param codes the distinct first characters of the column's values, in upper case and in order

@@ -31,6 +31,14 @@ public record IdColumns(
     return op != NO_OP;
   }
 
+  /// Gives a row's op, before its other columns are checked.
+  public void startRow(JsonCell op) {
+    others.setRowAdds(op.adds());
+    for (int constant = 0; constant < constants.size(); constant++) {
+      others.checkFlag(stored + constant, constants.get(constant));
+    }
+  }
+
   public static boolean adds(String op) {
     return Ids.unpadded(op).equalsIgnoreCase("add");
   }

@@ -74,6 +74,11 @@ public sealed interface JsonCell {
     throw BadInput.opNotText();
   }
 
+  /// Whether this cell of the op column says to add. It refuses nothing.
+  default boolean adds() {
+    return this instanceof Text(String text) && IdColumns.adds(text);
+  }
+
   private static JsonCell single(JsonParser parser) {
     return switch (parser.currentToken()) {
       case VALUE_STRING, VALUE_NUMBER_INT -> new Text(parser.getString());

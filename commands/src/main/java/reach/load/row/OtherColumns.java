@@ -82,7 +82,7 @@ public final class OtherColumns {
   private final List<String> names;
   private final List<String> ignored;
   private final boolean[] watched;
-  private final boolean onlyAdds;
+  private final boolean mayAdd;
   private final ChangeCodes ofInput;
   private final UnaryOperator<String> advice;
   private final Map<String, ChangeCodes.Column> codes = new HashMap<>();
@@ -90,18 +90,20 @@ public final class OtherColumns {
   /// What [#checkField] has answered, by path.
   private final Map<String, Optional<String>> checkedFields = new HashMap<>();
 
+  private boolean rowAdds = true;
+
   /// @param used the columns that are not among these
-  /// @param onlyAdds whether every row is taken for an add
+  /// @param mayAdd whether any row may be an add
   OtherColumns(
       List<String> names,
       List<Integer> used,
-      boolean onlyAdds,
+      boolean mayAdd,
       ReadOptions options,
       ChangeCodes ofInput) {
     this(
         names,
         used,
-        onlyAdds,
+        mayAdd,
         options.ignoredColumns,
         ofInput,
         path -> adviceOn(path, names, options));
@@ -111,13 +113,13 @@ public final class OtherColumns {
   public OtherColumns(
       List<String> names,
       List<Integer> used,
-      boolean onlyAdds,
+      boolean mayAdd,
       List<String> ignoredColumns,
       ChangeCodes ofInput,
       UnaryOperator<String> advice) {
     this.names = names;
     this.advice = advice;
-    this.onlyAdds = onlyAdds;
+    this.mayAdd = mayAdd;
     this.ofInput = ofInput;
     watched = new boolean[names.size()];
     ignored = ignoredColumns.stream().map(Schema::plain).toList();
@@ -137,8 +139,13 @@ public final class OtherColumns {
 
   private void watchCodes(String path) {
     // A list of those to take out may well say that none of them consents.
-    Flag flag = onlyAdds || !isFlag(path) ? Flag.named(path) : Flag.EITHER;
+    Flag flag = mayAdd || !isFlag(path) ? Flag.named(path) : Flag.EITHER;
     codes.put(path, ofInput.of(path, flag, finding -> refusal(path, finding)));
+  }
+
+  /// Says whether the values that follow are those of an add. Any other row may lack consent.
+  public void setRowAdds(boolean adds) {
+    rowAdds = adds;
   }
 
   /// Whether [#check] looks at this column's values.
@@ -149,6 +156,14 @@ public final class OtherColumns {
   public void check(int column, String value) {
     if (isWatched(column)) {
       checkValue(names.get(column), value);
+    }
+  }
+
+  /// Checks once more a value that all rows share, if it matters only for an add.
+  void checkFlag(int column, String value) {
+    ChangeCodes.Column seen = isWatched(column) ? codes.get(names.get(column)) : null;
+    if (seen != null && seen.isFlag()) {
+      noteCode(names.get(column), value);
     }
   }
 
@@ -184,7 +199,7 @@ public final class OtherColumns {
 
   private void noteCode(String path, String value) {
     ChangeCodes.Column column = codes.get(path);
-    if (column != null) {
+    if (column != null && (rowAdds || !column.isFlag())) {
       column.note(value.trim());
     }
   }

@@ -105,13 +105,19 @@ public final class Schema {
     if (op == segment || op == household) {
       throw new BadInput("one column cannot hold both an ID and the op");
     }
-    boolean onlyAdds = op < 0 && !options.remove && !options.erasing;
+    boolean mayAdd = !options.remove && !options.erasing;
     var others =
-        new OtherColumns(all, List.of(segment, household, op), onlyAdds, options, changeCodes);
+        new OtherColumns(all, List.of(segment, household, op), mayAdd, options, changeCodes);
+    others.setRowAdds(op == IdColumns.NO_OP);
     for (int constant = 0; constant < values.size(); constant++) {
       others.check(names.size() + constant, values.get(constant));
     }
-    exportPartitions.forEach(changeCodes::judgeWhole);
+    exportPartitions.forEach(
+        (name, inExport) -> {
+          if (op == IdColumns.NO_OP || !OtherColumns.isFlag(name)) {
+            changeCodes.judgeWhole(name, inExport);
+          }
+        });
     return Optional.of(new IdColumns(segment, household, op, listed, names.size(), values, others));
   }
 

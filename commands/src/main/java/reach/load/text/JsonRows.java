@@ -145,6 +145,9 @@ public final class JsonRows {
     } else {
       absentLists.single();
     }
+    if (columns.hasOp()) {
+      columns.startRow(cell(columns, columns.op()));
+    }
     for (int column = 0; column < values.size(); column++) {
       if (columns.others().isWatched(column)) {
         check(columns.others(), names.get(column), values.get(column));

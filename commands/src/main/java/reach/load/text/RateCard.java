@@ -69,7 +69,7 @@ public final class RateCard {
         new OtherColumns(
             header.names(),
             List.of(segment, name, cpm),
-            /* onlyAdds= */ true,
+            /* mayAdd= */ true,
             List.of(),
             codes,
             _ -> "keep only the current rows, and remove that column");

@@ -16,6 +16,7 @@ import reach.load.input.ReadOptions;
 import reach.load.row.BracketList;
 import reach.load.row.IdColumns;
 import reach.load.row.Ids;
+import reach.load.row.JsonCell;
 import reach.load.row.PairCheck;
 import reach.load.row.RowSink;
 import reach.load.row.Schema;
@@ -213,6 +214,9 @@ public final class TextRows {
   }
 
   private void checkOtherCells(CsvRecord row) {
+    if (columns.hasOp()) {
+      columns.startRow(new JsonCell.Text(cell(row, columns.op())));
+    }
     int cells =
         shape.runsOn(row) ? columns.segment() : Math.min(row.getFieldCount(), columns.stored());
     for (int column = 0; column < cells; column++) {
