@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -92,6 +93,11 @@ public final class IdRules {
 
   private static final Pattern BASE64_DIGEST =
       Pattern.compile("(?:[\\w+/-]{22}|[\\w+/-]{86})==|(?:[\\w+/-]{27}|[\\w+/-]{43})=");
+
+  /// The last character has bits to spare, which an encoder leaves at 0.
+  private static final Pattern UNPADDED_DIGEST =
+      Pattern.compile(
+          "(?:[\\w+/-]{21}|[\\w+/-]{85})[AQgw]|(?:[\\w+/-]{26}|[\\w+/-]{42})[AEIMQUYcgkosw048]");
 
   private static final Artifact[] ARTIFACTS = Artifact.values();
   private static final int QUOTED_CHARACTERS = 60;
@@ -206,6 +212,16 @@ public final class IdRules {
   public static boolean isBase64Digest(byte[] bytes, int from, int length) {
     return bytes[from + length - 1] == '='
         && BASE64_DIGEST.matcher(new String(bytes, from, length, UTF_8)).matches();
+  }
+
+  /// The same with or without padding, which some random IDs pass for too.
+  public static boolean mayBeBase64Digest(String id) {
+    return BASE64_DIGEST.matcher(id).matches() || UNPADDED_DIGEST.matcher(id).matches();
+  }
+
+  /// Whether an ID is the hexadecimal digits of a hash.
+  public static boolean isHexDigest(String id) {
+    return DigestCases.isHashLength(id.length()) && id.chars().allMatch(HexFormat::isHexDigit);
   }
 
   /// Puts a digest or UUID in [DigestCases#LOWER] or [DigestCases#UPPER] case, in place.

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -25,6 +24,7 @@ import reach.api.DigestSettings;
 import reach.api.Erasure;
 import reach.api.IdLimits;
 import reach.base.DigestCases;
+import reach.base.IdRules;
 import reach.base.Json;
 import reach.base.Words;
 import reach.client.ReachClient;
@@ -39,6 +39,9 @@ import reach.load.LoadReport;
 public final class EraseCommand implements Callable<Integer> {
   private static final int ADDRESS = -1;
   private static final int OTHER_FORM = 0;
+
+  /// Each waits up to 10 s for the shards.
+  private static final int MOST_SILENT_REPEATS = 3;
 
   @Mixin private ConnectionOptions connection;
 
@@ -75,8 +78,15 @@ public final class EraseCommand implements Callable<Integer> {
   private final AtomicLong inOtherEncoding = new AtomicLong();
   private final AtomicLong uncounted = new AtomicLong();
 
-  /// The requests that left pairs in the other encoding.
+  /// The requests that left pairs in another encoding, or may have.
   private final Spool withTwins = new Spool();
+
+  private volatile boolean hasBase64;
+
+  /// Whether the shards never said if some digests have pairs in another encoding.
+  private boolean twinsAreUnknown;
+
+  private int silentRepeats;
 
   /// Those of the IDs: the length of a digest, [#ADDRESS] or [#OTHER_FORM].
   private final Set<Integer> forms = ConcurrentHashMap.newKeySet();
@@ -132,6 +142,7 @@ public final class EraseCommand implements Callable<Integer> {
     return exitCode;
   }
 
+  /// @param twins 0 if the shards did not say
   record Twinned(List<String> households, int twins) {}
 
   /// A later request may have named the other encoding, which only a repeat can tell.
@@ -139,11 +150,17 @@ public final class EraseCommand implements Callable<Integer> {
     withTwins.forEach(
         bytes -> {
           Twinned first = Json.read(bytes, Twinned.class);
-          Erasure again = client.erase(first.households(), files.waivedRules());
-          inOtherEncoding.addAndGet(
-              again.found() == null
-                  ? first.twins()
-                  : requireNonNullElse(again.inOtherEncoding(), 0));
+          while (silentRepeats < MOST_SILENT_REPEATS) {
+            Erasure again = client.erase(first.households(), files.waivedRules());
+            if (again.found() != null) {
+              silentRepeats = 0;
+              inOtherEncoding.addAndGet(requireNonNullElse(again.inOtherEncoding(), 0));
+              return;
+            }
+            silentRepeats++;
+          }
+          inOtherEncoding.addAndGet(first.twins());
+          twinsAreUnknown = true;
         });
   }
 
@@ -153,15 +170,14 @@ public final class EraseCommand implements Callable<Integer> {
           "the shards could not say whether the cluster knew %s"
               .formatted(AnswerText.count(uncounted.get(), "household")));
     }
-    if (sought.get() == 0) {
-      return 0;
+    if (sought.get() > 0) {
+      Terminal.result(
+          "Found %s of %s in the cluster, with pairs%s."
+              .formatted(
+                  Words.grouped(found.get()),
+                  Words.grouped(sought.get()),
+                  requireNonNull(last).erasedBefore() == null ? " or erased before" : ""));
     }
-    Terminal.result(
-        "Found %s of %s in the cluster, with pairs%s."
-            .formatted(
-                Words.grouped(found.get()),
-                Words.grouped(sought.get()),
-                requireNonNull(last).erasedBefore() == null ? " or erased before" : ""));
     if (erasedBefore.get() > 0) {
       Terminal.result(
           "Earlier erasures named %s of the others, who may never have had pairs."
@@ -169,11 +185,19 @@ public final class EraseCommand implements Callable<Integer> {
     }
     if (inOtherEncoding.get() > 0) {
       Terminal.error(
-          "the cluster still has %s of these digests in another encoding; turn the list from Base64 into hexadecimal, or the reverse, and erase that"
+          "the cluster still has %s of these digests in another encoding; write the list as they were loaded, in hexadecimal or in Base64 with the same alphabet and padding, and erase that"
               .formatted(Words.grouped(inOtherEncoding.get())));
       return Terminal.FAILED;
     }
-    if (found.get() > 0 || allowUnknown || (erasedBefore.get() > 0 && !hasForeignForm(client))) {
+    if (twinsAreUnknown && mayHaveForeignEncoding(client.digests())) {
+      Terminal.error(
+          "the cluster may still have these digests in another encoding, such as hexadecimal in place of Base64; repeat the command once the shards answer");
+      return Terminal.FAILED;
+    }
+    if (sought.get() == 0
+        || found.get() > 0
+        || allowUnknown
+        || (erasedBefore.get() > 0 && !hasForeignForm(client))) {
       return 0;
     }
     Terminal.error(
@@ -190,12 +214,21 @@ public final class EraseCommand implements Callable<Integer> {
     }
     DigestSettings settings = client.digests();
     return settings.otherLengths() != DigestCase.UNKNOWN
-        && settings.lengths().stream().anyMatch(each -> DigestCases.isHashLength(each.length()))
+        && hasHashes(settings)
         && forms.stream().noneMatch(settings::lists);
   }
 
+  private boolean mayHaveForeignEncoding(DigestSettings settings) {
+    return (hasBase64 && hasHashes(settings))
+        || forms.stream().anyMatch(form -> DigestCases.isHashLength(form) && !settings.lists(form));
+  }
+
+  private static boolean hasHashes(DigestSettings settings) {
+    return settings.lengths().stream().anyMatch(each -> DigestCases.isHashLength(each.length()));
+  }
+
   private static int formOf(String id) {
-    if (DigestCases.isHashLength(id.length()) && id.chars().allMatch(HexFormat::isHexDigit)) {
+    if (IdRules.isHexDigest(id)) {
       return id.length();
     }
     return id.contains("@") ? ADDRESS : OTHER_FORM;
@@ -212,8 +245,13 @@ public final class EraseCommand implements Callable<Integer> {
       (erasure.found() == null ? uncounted : sought).addAndGet(Set.copyOf(some).size());
       found.addAndGet(requireNonNullElse(erasure.found(), 0));
       erasedBefore.addAndGet(requireNonNullElse(erasure.erasedBefore(), 0));
-      Integer twins = erasure.inOtherEncoding();
-      if (twins != null) {
+      boolean inBase64 = some.stream().anyMatch(IdRules::mayBeBase64Digest);
+      if (inBase64) {
+        hasBase64 = true;
+      }
+      boolean hasDigests = inBase64 || some.stream().anyMatch(IdRules::isHexDigest);
+      int twins = requireNonNullElse(erasure.inOtherEncoding(), 0);
+      if (twins > 0 || (erasure.found() == null && hasDigests)) {
         withTwins.add(Json.write(new Twinned(some, twins)));
       }
     }

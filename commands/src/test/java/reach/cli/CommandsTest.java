@@ -527,6 +527,30 @@ class CommandsTest {
   }
 
   @Test
+  void anErasureThatTheShardsWereSlowToCountStillHasItsEncodingChecked() throws IOException {
+    String answer = "{\"erasure\":\"e\",\"snapshot\":9,\"found\":#}";
+    var asked = new AtomicInteger();
+    Function<FakeGateway.Request, FakeGateway.Reply> gateway =
+        _ ->
+            new FakeGateway.Reply(
+                200,
+                answer.replace(
+                    "#", asked.getAndIncrement() < 3 ? "null" : "0,\"in_other_encoding\":1"));
+    Path list = Files.writeString(folder.resolve("a.csv"), "q6urq6urq6urq6urq6urqw==\n");
+    assertThat(run(new EraseCommand(), gateway, list.toString()).err()).contains("still has 1");
+  }
+
+  @Test
+  void whileTheShardsAreAwayOnlyAnErasureInTheClustersEncodingSucceeds() throws IOException {
+    String answer =
+        "{\"erasure\":\"e\",\"snapshot\":9,\"found\":null,\"lengths\":[{\"length\":32,\"case\":\"lower\"}],\"other_lengths\":\"lower\"}";
+    Path list = Files.writeString(folder.resolve("a.csv"), "q6urq6urq6urq6urq6urqw==\n");
+    assertThat(run(new EraseCommand(), 200, answer, list.toString()).code()).isOne();
+    Files.writeString(list, "a1".repeat(16) + "\n");
+    assertThat(run(new EraseCommand(), 200, answer, list.toString()).code()).isZero();
+  }
+
+  @Test
   void anErasureSucceedsIfTheOtherEncodingIsGoneByItsEnd() throws IOException {
     String answer = "{\"erasure\":\"e\",\"snapshot\":9,\"found\":1#}";
     var asked = new AtomicInteger();

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 import reach.base.Deadline;
 import reach.change.PairBatch;
 import reach.manifest.ChangeRequest.Kind;
@@ -94,6 +95,12 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
     return Stream.of(Kind.ADDS, Kind.REMOVES)
         .filter(kind -> kind == Kind.ADDS ? hasAdds : hasRemovals)
         .toArray(Kind[]::new);
+  }
+
+  /// Its segments' numbers. Before [#finish], a new one's is that of no segment.
+  RoaringBitmap segments() {
+    lookUpWindow();
+    return pairs.segments();
   }
 
   /// Commits the new names, and returns every pair.

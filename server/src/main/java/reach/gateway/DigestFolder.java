@@ -70,8 +70,12 @@ final class DigestFolder {
     if (!removes && (checked >>> shift & 1) != 0) {
       spellings.add(bytes, from, length, targets[kind] > 1 ? targets[kind] - 1 : written);
     }
-    if (!removes && (rivalled >>> shift & 1) != 0 && showsItsLength(bytes, from, length)) {
-      encodings.addHex(bytes, from, length);
+    boolean isRivalled = (rivalled >>> shift & 1) != 0;
+    if (!removes
+        && (isRivalled || encodings.wantsHex())
+        && DigestCases.isHashLength(length)
+        && showsItsLength(bytes, from, length)) {
+      encodings.addHex(bytes, from, length, isRivalled);
     }
     if (verbatim && !removes) {
       unfolded |= (long) written << shift;
@@ -91,7 +95,8 @@ final class DigestFolder {
   /// Refuses a batch that the catalog would, before its segments use up names.
   ///
   /// @param knownAmong asks the shards about some distinct households
-  DigestUse finish(Function<List<Household>, Set<Household>> knownAmong) {
+  DigestUse finish(
+      Function<List<Household>, Set<Household>> knownAmong, PendingDigests.Rivals rivals) {
     if (encodings.hasBase64()) {
       lookAlikes |= 1L << DigestCases.shiftOf(BASE64);
     }
@@ -111,6 +116,10 @@ final class DigestFolder {
     var _ = use.judge(settings).orRefuse();
     secondCase().ifPresent(this::refuseSecondCase);
     encodings.check(settings, knownAmong);
+    // This comes last, so that a batch that is refused gets no other refused.
+    if (!settings.lists(BASE64) && FormatLevel.current() >= FormatLevel.SECOND) {
+      encodings.checkAmong(rivals);
+    }
     return use;
   }
 

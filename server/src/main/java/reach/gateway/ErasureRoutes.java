@@ -112,7 +112,7 @@ record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding, Chang
 
   private long inOtherEncoding(List<String> households, long snapshot, Deadline deadline) {
     List<List<Household>> twins =
-        households.stream().distinct().map(OtherEncodings::twinsOf).toList();
+        households.stream().distinct().map(OtherEncodings::otherFormsOf).toList();
     List<Household> all = twins.stream().flatMap(List::stream).distinct().toList();
     return all.isEmpty()
         ? 0

@@ -91,6 +91,7 @@ final class Ingest {
   private final LoadPrefixes loadPrefixes;
   private final ClusterName cluster;
   private final KeptBatches kept = new KeptBatches();
+  private final PendingDigests pending = new PendingDigests();
   private final Path scratch;
   private final Counter acknowledged;
 
@@ -132,6 +133,13 @@ final class Ingest {
       return repeat(exchange, keptId);
     }
     requireCsv(exchange);
+    try (var overlapping = pending.begin(exchange.caller().scope())) {
+      return readAndSave(exchange, overlapping);
+    }
+  }
+
+  private Reply readAndSave(Exchange exchange, PendingDigests.Rivals overlapping)
+      throws IOException {
     long length = exchange.context().req().getContentLengthLong();
     int expectedRows = Math.clamp(length / TYPICAL_ROW_BYTES, 0, Limits.BATCH_ROWS);
     long expectedBytes = Batch.FIXED_BYTES + (long) expectedRows * Batch.BYTES_PER_ROW;
@@ -141,7 +149,9 @@ final class Ingest {
     Sliced sliced;
     try {
       sliced =
-          exchange.parse(expectedBytes, () -> read(exchange, expectedRows, idempotency, rows, day));
+          exchange.parse(
+              expectedBytes,
+              () -> read(exchange, expectedRows, idempotency, rows, day, overlapping));
     } catch (Refusal refusal) {
       // A body that was not read to its end has no digest to settle by.
       if (rows.get() == UNREAD) {
@@ -259,7 +269,8 @@ final class Ingest {
       int expectedRows,
       Idempotency idempotency,
       AtomicInteger rows,
-      @Nullable LocalDate day)
+      @Nullable LocalDate day,
+      PendingDigests.Rivals overlapping)
       throws IOException {
     IdRules rules = BatchOptions.idRules(exchange);
     boolean manySegments = BatchOptions.isOn(BatchOption.MANY_SEGMENTS, exchange);
@@ -296,7 +307,10 @@ final class Ingest {
       if (!manySegments) {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
-      DigestUse use = digests.finish(asked -> knownIfAnswered(asked, scope, prefix, deadline));
+      DigestUse use =
+          digests.finish(
+              asked -> knownIfAnswered(asked, scope, load, batch, deadline),
+              load == LIVE ? overlapping : pending.inLoad(load));
       followErasures(digests.spellings(), use, exchange);
       PairBatch pairs = batch.finish(deadline);
       Sliced sliced =
@@ -313,11 +327,10 @@ final class Ingest {
 
   /// Batches are taken while a group has no replica, so a guard against a mistake must not stop
   /// them. Every later batch of that feed is looked at too. A team's batch is compared with its own
-  /// segments alone, or a refusal would tell it that another has the household.
-  ///
-  /// @param replaced the prefix whose pairs the batch's load will take out, or empty for none
+  /// segments alone, or a refusal would tell it that another has the household. The pairs that the
+  /// batch's load will take out are left aside too.
   private Set<Household> knownIfAnswered(
-      List<Household> households, Scope scope, String replaced, Deadline deadline) {
+      List<Household> households, Scope scope, long load, Batch batch, Deadline deadline) {
     // The shards of 0.7.0 cannot tell the erased from those with pairs.
     if (FormatLevel.current() < FormatLevel.SECOND) {
       return Set.of();
@@ -325,13 +338,18 @@ final class Ingest {
     Deadline soon = deadline.atMost(LOOKING_TIME);
     try {
       long snapshot = backend.manifest().head(soon).snapshot();
-      if (scope.isAll() && replaced.isEmpty()) {
-        return backend.queries().withPairs(households, snapshot, soon);
+      if (scope.isAll()) {
+        Set<Household> anywhere = backend.queries().withPairs(households, snapshot, soon);
+        if (load == LIVE || anywhere.isEmpty()) {
+          return anywhere;
+        }
       }
       var own = ChosenSegments.find(new Selection(scope.prefixes(), List.of()), backend, soon);
       RoaringBitmap staying = own.numbers();
-      if (!replaced.isEmpty()) {
-        staying.andNot(own.names().withPrefixes(List.of(replaced)));
+      LoadContents replaced = load == LIVE ? null : loadPrefixes.contentsOf(load, soon);
+      if (replaced != null) {
+        staying.andNot(RoaringBitmap.or(replaced.readSegments(), batch.segments()));
+        staying.andNot(own.names().withPrefixes(Stream.ofNullable(replaced.prefix()).toList()));
       }
       return backend.queries().held(households, staying, snapshot, soon);
     } catch (Refusal _) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.CloseLoad;
@@ -34,8 +35,7 @@ final class LoadPrefixes {
     if (prefix != null) {
       return prefix;
     }
-    var ending = new ChangeRequest(null, new CloseLoad(load, Fate.ABANDONED));
-    LoadContents contents = manifest.submit(new Command.Judge(ending), deadline).load();
+    LoadContents contents = contentsOf(load, deadline);
     if (contents == null) {
       // The load is not open. The catalog will refuse the batch, or find that it is a retry.
       return "";
@@ -43,5 +43,11 @@ final class LoadPrefixes {
     prefix = requireNonNullElse(contents.prefix(), "");
     known.put(id, prefix);
     return prefix;
+  }
+
+  /// What a load holds so far, or null if it is not open.
+  @Nullable LoadContents contentsOf(long load, Deadline deadline) {
+    var ending = new ChangeRequest(null, new CloseLoad(load, Fate.ABANDONED));
+    return manifest.submit(new Command.Judge(ending), deadline).load();
   }
 }

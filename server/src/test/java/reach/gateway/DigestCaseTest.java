@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -181,18 +182,62 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
-  @ExpectedToFail("Until its commit, nobody knows which segments a load replaces")
   void soMayALoadWithNoPrefix() {
+    problem(replaceHexWithBase64("", "t"), 400);
     json(replaceHexWithBase64("", "s"), 200);
   }
 
   @Test
-  @ExpectedToFail("The shards are asked only about committed pairs")
+  @ExpectedToFail("Until its commit, nobody knows which segments a load replaces")
+  void soMayOneWhoseLaterBatchHasAnotherSegmentOfTheHousehold() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    json(server.upload("segment,household\ns,%s\nt,%1$s\n".formatted(DIGEST)), 200);
+    server.knownAt = _ -> Set.of(Household.of(DIGEST));
+    String load = load(BASE64);
+    json(server.post("/v1/batches?load=" + load, "segment,household\nt," + BASE64 + "\n"), 200);
+    json(commit(load), 200);
+  }
+
+  @Test
   void bothFormsOfADigestInOneLoadAreRefused() {
     FormatLevel.learn(FormatLevel.SECOND);
     String load = load(DIGEST);
     assertThat(List.of(add("?load=" + load, BASE64).statusCode(), commit(load).statusCode()))
         .contains(400);
+  }
+
+  @Test
+  void ofTwoFormsThatRaceOnlyOneIsSaved() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    json(set(64, "lower"), 200);
+    assertThat(statusWhileAddingHex(() -> add("", BASE64))).isEqualTo(400);
+    assertSaved(DIGEST);
+    json(remove(DIGEST), 200);
+    json(add("", BASE64), 200);
+  }
+
+  @Test
+  void aTeamDoesNotLearnWhichDigestsAreBeingSaved() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    assertThat(statusWhileAddingHex(() -> addAsTeam(BASE64))).isEqualTo(200);
+  }
+
+  @Test
+  void aLoadInOneFormStopsNoOtherLoad() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    var _ = load(DIGEST);
+    json(commit(load(BASE64)), 200);
+  }
+
+  private int statusWhileAddingHex(Supplier<HttpResponse<String>> request) {
+    var status = new AtomicInteger();
+    server.beforeAppend =
+        () -> {
+          server.beforeAppend = () -> {};
+          status.set(request.get().statusCode());
+        };
+    json(add("", DIGEST), 200);
+    return status.get();
   }
 
   private HttpResponse<String> replaceHexWithBase64(String fields, String segment) {

@@ -121,6 +121,23 @@ class ErasuresTest extends WithGateway {
   }
 
   @Test
+  void paddingAndTheAlphabetOfBase64MakeOtherEncodingsToo() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    server.erasedAt = _ -> Stream.empty();
+    String bare = "q6ur" + "+/v7".repeat(4) + "qw";
+    List<String> forms =
+        List.of("ababab" + "fb".repeat(12) + "ab", bare, bare + "==", bare.replace("+/", "-_"));
+    for (String stored : forms) {
+      server.knownAt = _ -> Set.of(Household.of("h-1"), Household.of(stored));
+      for (String listed : forms) {
+        assertThat(post("", "h-1", listed).body().contains("\"in_other_encoding\":1"))
+            .as("%s for %s", listed, stored)
+            .isEqualTo(!listed.equals(stored));
+      }
+    }
+  }
+
+  @Test
   void anErasureOfBothEncodingsLeavesNone() {
     FormatLevel.learn(FormatLevel.SECOND);
     server.knownAt = _ -> Set.of(Household.of("ab".repeat(16)));

@@ -424,6 +424,13 @@ class KafkaConsumerIT extends WithCluster {
     assertThat(refusal("--go-on-from", "old")).contains("no group has offsets for old");
     Files.writeString(temp.resolve("offsets/reach.old"), "1");
     copyThrough("1", "--go-on-from", "old");
+
+    Files.delete(temp.resolve("offsets/reach.old"));
+    Files.delete(offsets());
+    useTokenFor("acme/", "tv/");
+    assertThat(refusal()).contains("a token of other prefixes", "--accept reset");
+    accept("reset");
+    copyThrough("1");
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -405,7 +406,7 @@ class ParquetTest {
                 .require(List.of("meta", "segment", "household"))
                 .others();
         var row = new AtomicLong();
-        var others = new ParquetOthers(file, columns, 1000, row::set);
+        var others = new ParquetOthers(file, columns, _ -> new BitSet(), 1000, row::set);
         assertThatThrownBy(() -> others.check(ParquetField.allIn(file.footer().schema)))
             .hasMessageContaining("\"meta.kind\" says \"remove\"");
         assertThat(row).hasValue(5000);
