@@ -468,6 +468,13 @@ public final class ReachClient implements AutoCloseable {
         byte[].class);
   }
 
+  record Known(boolean known) {}
+
+  /// Whether a segment has ever had this ID, even if it has no pairs now.
+  public boolean hasHadSegment(String id) {
+    return get("/v1/segment-ids?id=" + encode(id), Known.class).known();
+  }
+
   private static String parameter(String name, @Nullable Object value) {
     return value == null ? "" : "&" + name + "=" + encode(value.toString());
   }

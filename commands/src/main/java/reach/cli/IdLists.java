@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -129,10 +130,51 @@ record IdLists(ReachClient client, When when) {
                         line.hasMore() || line.isListed()
                             ? Stream.of(line.written(), line.bare())
                             : Stream.of(line.written())));
+    refuseRows(lines.stream().filter(Line::hasMore).toList(), existing);
     return lines.stream().map(line -> meant(line, existing)).toList();
   }
 
-  private String meant(Line line, Set<String> existing) {
+  /// Refuses a line that starts with a segment's ID, and is not known to be one itself. A list that
+  /// has the ID `Autos|New` shows that its `|` is part of IDs. A comma is too common for that.
+  private void refuseRows(List<Line> ofSeveralCells, Set<String> existing) {
+    Set<String> inIds = new HashSet<>();
+    for (Line line : ofSeveralCells) {
+      if (existing.contains(line.written())) {
+        taxonomyMarkOf(line).ifPresent(inIds::add);
+      }
+    }
+    for (Line line : ofSeveralCells) {
+      if (existing.contains(line.bare())
+          && !existing.contains(line.written())
+          && taxonomyMarkOf(line).filter(inIds::contains).isEmpty()) {
+        if (!wasSegment(line)) {
+          throw twoReadings(
+              line, "put it in quotes if it is one ID, or name the columns in a header");
+        }
+        taxonomyMarkOf(line).ifPresent(inIds::add);
+      }
+    }
+  }
+
+  private static Optional<String> taxonomyMarkOf(Line line) {
+    return Stream.of("|", ";")
+        .filter(mark -> line.written().startsWith(line.bare() + mark))
+        .findFirst();
+  }
+
+  private boolean wasSegment(Line line) {
+    try {
+      return line.written().getBytes(UTF_8).length <= IdLimits.BYTES
+          && client.hasHadSegment(line.written());
+    } catch (Refusal refusal) {
+      if (refusal.reason() != Reason.NOT_FOUND) {
+        throw refusal;
+      }
+      return hasSibling(line);
+    }
+  }
+
+  private static String meant(Line line, Set<String> existing) {
     if (line.isListed()
         && line.written().equals("'" + line.bare())
         && existing.contains(line.bare())) {
@@ -141,17 +183,13 @@ record IdLists(ReachClient client, When when) {
     if (existing.contains(line.written())) {
       return line.written();
     }
-    if (line.hasMore() && existing.contains(line.bare()) && !hasSibling(line)) {
-      throw twoReadings(line, "put it in quotes if it is one ID, or name the columns in a header");
-    }
     return line.hasMore() ? line.written() : line.bare();
   }
 
-  /// Whether the line's delimiter is one of a taxonomy, as `Autos|New` shows of `Autos|Used`. A
-  /// comma is too common in files for that.
+  /// The best sign of a deleted `Autos|Used` that a gateway of 0.7.0 gives is a live `Autos|New`.
   private boolean hasSibling(Line line) {
-    return Stream.of(line.bare() + "|", line.bare() + ";")
-        .filter(line.written()::startsWith)
+    return taxonomyMarkOf(line).stream()
+        .map(mark -> line.bare() + mark)
         .map(prefix -> new SearchRequest(prefix, "", 1, "", when.snapshot(), when.cluster()))
         .anyMatch(search -> !client.segments(search).segments().isEmpty());
   }

@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 import reach.api.SegmentList;
 import reach.api.Selection;
@@ -209,9 +208,23 @@ class CommandsTest {
   }
 
   @Test
-  @ExpectedToFail("a search shows only segments that have pairs")
   void aDeletedOnlyChildIsOneId() throws IOException {
     assertDeletingAChildAgainKeeps("Autos");
+  }
+
+  @Test
+  void anExcludedRowOfAnIdAndItsNameIsNotTakenForAChild() throws IOException {
+    var segments = new TreeSet<>(List.of("Autos", "Autos|New"));
+    Function<FakeGateway.Request, FakeGateway.Reply> gateway =
+        asked ->
+            asked.uri().startsWith("/v1/segment")
+                ? deletingTwoAtMost(segments, asked)
+                : new FakeGateway.Reply(200, PLAN);
+    Path list = Files.writeString(folder.resolve("ids"), "Autos|Auto intenders\n");
+    assertThat(run(new PlanCommand(), gateway, "--exclude-file", list.toString()).err())
+        .contains("name the columns");
+    Files.writeString(list, "Autos|Never loaded\nAutos|New\n");
+    assertThat(run(new PlanCommand(), gateway, "--exclude-file", list.toString()).code()).isZero();
   }
 
   private void assertDeletingAChildAgainKeeps(String... live) throws IOException {
@@ -457,6 +470,9 @@ class CommandsTest {
               .toList();
       return new FakeGateway.Reply(
           200, new String(Json.write(new SegmentList(1, found.size(), found)), UTF_8));
+    }
+    if (request.uri().startsWith("/v1/segment-ids")) {
+      return new FakeGateway.Reply(200, "{\"known\":" + request.uri().endsWith("Used") + "}");
     }
     if (request.uri().equals("/v1/reach")) {
       return new FakeGateway.Reply(413, "{}");

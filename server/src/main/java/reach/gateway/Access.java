@@ -40,6 +40,7 @@ record Access(FoundingToken foundingToken, IssuedSecrets tags, Authenticator tok
           "POST /v1/plans",
           "POST /v1/reach",
           "GET /v1/segments",
+          "GET /v1/segment-ids",
           "GET /v1/snapshot",
           "GET /v1/fence",
           "GET /v1/sketch-specs/current",

@@ -161,6 +161,8 @@ public final class Gateway implements AutoCloseable {
     router.add(POST, "/v1/plans", PLAN, queues::forQuery, queries::plan);
     router.add(POST, "/v1/reach", PLAN, queues::forQuery, queries::reach);
     router.add(GET, "/v1/segments", SEARCH, queues.searches(), queries::search);
+    router.add(
+        GET, "/v1/segment-ids", SEARCH, queues.searches(), new SegmentIdRoute(backend)::find);
 
     var control = new ControlRoutes(backend, cluster);
     AdmissionQueue queue = queues.control();

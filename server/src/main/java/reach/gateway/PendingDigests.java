@@ -65,7 +65,7 @@ final class PendingDigests {
     private void meet(LiveBatch other) {
       if (other.sample != null
           && rivals.size() < MOST_RIVALS
-          && (scope.isAll() || scope.equals(other.scope))) {
+          && (scope.isAll() || other.scope.prefixes().stream().allMatch(scope::covers))) {
         rivals.add(other.sample);
       }
     }

@@ -18,7 +18,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
 
-/// Reads the parameters of `GET /v1/segments`.
+/// Reads the parameters of `GET /v1/segments` and `GET /v1/segment-ids`.
 ///
 /// They are read from the raw query, always as UTF-8. Javalin would use the charset of the
 /// request's `Content-Type`, and drop or alter what it cannot decode, and so search for another
@@ -33,7 +33,7 @@ final class Search {
   private Search() {}
 
   static SearchRequest parse(String query) {
-    Map<String, String> values = parameters(query);
+    Map<String, String> values = parameters(query, PARAMETERS);
     for (String name : List.of("prefix", "after")) {
       require(
           values.getOrDefault(name, "").getBytes(UTF_8).length <= Limits.ID_BYTES,
@@ -52,6 +52,14 @@ final class Search {
         values.get("cluster"));
   }
 
+  static String parseId(String query) {
+    String id = parameters(query, Set.of("id")).getOrDefault("id", "");
+    require(
+        !id.isEmpty() && id.getBytes(UTF_8).length <= Limits.ID_BYTES,
+        "id must be 1 to " + Limits.ID_BYTES + " bytes");
+    return id;
+  }
+
   private static @Nullable Long snapshot(@Nullable String text) {
     if (text == null) {
       return null;
@@ -62,7 +70,7 @@ final class Search {
     return Long.valueOf(text);
   }
 
-  private static Map<String, String> parameters(String query) {
+  private static Map<String, String> parameters(String query, Set<String> allowed) {
     // The HTTP server puts U+FFFD in place of unescaped bytes that are not UTF-8.
     require(query.indexOf('\uFFFD') < 0, ENCODING_RULE);
     Map<String, String> values = new HashMap<>();
@@ -70,7 +78,7 @@ final class Search {
       if (!parameter.isEmpty()) {
         String[] parts = parameter.split("=", 2);
         String name = decode(parts[0]);
-        require(PARAMETERS.contains(name), "unknown parameter " + Limits.quoted(name));
+        require(allowed.contains(name), "unknown parameter " + Limits.quoted(name));
         String earlier = values.put(name, parts.length == 2 ? decode(parts[1]) : "");
         require(earlier == null, name + " must be given once, and percent-encoded");
       }

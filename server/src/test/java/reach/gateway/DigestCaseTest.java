@@ -191,7 +191,7 @@ class DigestCaseTest extends WithGateway {
   @ExpectedToFail("Until its commit, nobody knows which segments a load replaces")
   void soMayOneWhoseLaterBatchHasAnotherSegmentOfTheHousehold() {
     FormatLevel.learn(FormatLevel.SECOND);
-    json(server.upload("segment,household\ns,%s\nt,%1$s\n".formatted(DIGEST)), 200);
+    json(server.upload("segment,household\nt,%s\ns,%1$s\n".formatted(DIGEST)), 200);
     server.knownAt = _ -> Set.of(Household.of(DIGEST));
     String load = load(BASE64);
     json(server.post("/v1/batches?load=" + load, "segment,household\nt," + BASE64 + "\n"), 200);

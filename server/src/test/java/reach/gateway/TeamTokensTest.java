@@ -60,7 +60,8 @@ class TeamTokensTest extends WithGateway {
           "GET /v1/loads/{id}",
           "POST /v1/loads/{id}/commit",
           "DELETE /v1/loads/{id}",
-          "GET /v1/segments");
+          "GET /v1/segments",
+          "GET /v1/segment-ids");
 
   /// A new route must keep to its caller's scope, join `Access.TEAM_ROUTES`, and be tested here.
   @Test

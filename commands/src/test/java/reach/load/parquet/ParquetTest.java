@@ -62,7 +62,8 @@ class ParquetTest {
             .require(fields.stream().map(ParquetField::name).toList());
     offsets.clear();
 
-    new ParquetOthers(file, columns.others(), Long.MAX_VALUE, _ -> {}).check(fields);
+    new ParquetOthers(file, columns.others(), _ -> new BitSet(), Long.MAX_VALUE, _ -> {})
+        .check(fields);
 
     assertThat(file.groups()).hasSize(3);
     assertThat(offsets).hasSizeGreaterThan(9).isSorted();
@@ -388,6 +389,16 @@ class ParquetTest {
             "SELECT 'a' AS segment, i AS household, %s FROM range(5000) t(i)".formatted(status),
             "");
     assertThat(Loaded.files(file).refusal()).contains("row 4001", "--ignore-column \"status\"");
+  }
+
+  @Test
+  void onlyRemovalsMayLackConsent() throws Exception {
+    String query =
+        "SELECT 'a' AS segment, i AS household, i < 3000 AS consent, if(i < %d, 'add', 'remove') AS op FROM range(5000) t(i)";
+    Path sound = write(query.formatted(3000), ", ROW_GROUP_SIZE 2048");
+    assertThat(Loaded.file(sound, "--op-column=op").saved()).hasSize(5000);
+    Path bad = write(query.formatted(3001), ", ROW_GROUP_SIZE 2048");
+    assertThat(Loaded.file(bad, "--op-column=op").refusal()).contains("consent");
   }
 
   @ParameterizedTest
