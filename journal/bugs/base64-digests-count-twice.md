@@ -16,10 +16,12 @@ The third read the settings every 30 s, and missed for that long. Each batch of 
 
 The refusal also told a team whether another had a hashed address, as an independent test showed. For a while a token with prefixes asked the shards nothing, and so its own digests counted twice. It now asks `Question.Held`, which carries the team's segments. The shards read the row of each twin that any team has, so only the time taken depends on the others.
 
-It also refused a replacement that changed the encoding. A load's own prefix is now left out of the question. A load with none is still refused, since its segments are known only at its commit.
+It also refused a replacement that changed the encoding. A load's own prefix is now left out of the question. So are the segments that the load has named so far. It is still refused if a household's other segment comes in a later batch. Putting the refusal off until the commit was rejected, since another gateway may take that.
+
+The shards know nothing of open loads, or of batches that are being saved, so both forms passed together. `PendingDigests` now keeps those batches' samples at each gateway. A time limit was rejected: it would refuse a new form just after the old one was removed. A batch shows its sample only once it has passed, so a wrong feed gets no sound one refused (`bothFormsOfADigestInOneLoadAreRefused`, `ofTwoFormsThatRaceOnlyOneIsSaved`).
 
 **Cost.** In a cluster with both kinds of feed, their batches wait for the shards, until `reach digests --length 44 --case lower`. After 3 s they pass, so that a group that is down stops no feed: with all three shard nodes killed, batches of each form got 200 after 3.1 s. Until that setting, every batch of hashes also reads the catalog. On a busy machine, three medians for ten rows were 76, 43 and 46 ms, against 36, 36 and 27 ms for other IDs.
 
 **Tests.** `DigestCaseTest.digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed`, its reverse, `feedsInTheTwoFormsNeedNoSettingUntilTheyShareAHousehold`, `aGatewayKnowsAtOnceWhatAnotherHasDoneAboutBase64`, `aTeamsOwnDigestInASecondFormIsRefused` and `aTeamDoesNotLearnWhichDigestsTheClusterHas`.
 
-**What is left.** Two teams that each keep to another form count a household twice. No refusal can prevent that without telling one about the other. Base64 with no padding looks like any random ID. The very first batches of each form can pass together, as can those of one open load.
+**What is left.** Two teams that each keep to another form count a household twice. No refusal can prevent that without telling one about the other. Base64 with no padding looks like any random ID. Batches of the two forms can pass together through different gateways. Finding that needs samples in the catalog, which is a new format, and was not attempted.

@@ -6,8 +6,10 @@
 
 **Cause.** A line that is no segment, but whose first cell is one, may be a row with no header. A search shows only segments that have pairs.
 
-**Fix.** A live sibling, such as `Autos|New`, shows that `|` or `;` is part of IDs.
+**Fix.** The command asks `GET /v1/segment-ids` whether the line was ever an ID. Another line of the list that is an ID with that `|` or `;` also settles it. A field in the search's answer was rejected, since a name that arrives later would change a pinned answer.
 
-**Still open.** A child with no sibling needs quotes. Telling it from a row needs a way to ask for the names that the cluster once had.
+**Failed try.** At first any live sibling, such as `Autos|New`, showed that `|` is part of IDs. An only child was still refused, and the exclusion row `Autos|Auto intenders` passed for an ID and excluded nothing. That rule remains only for gateways of 0.7.0.
 
-**Tests.** `CommandsTest.aDeletedChildWithASiblingIsOneId`, and `aDeletedOnlyChildIsOneId`, which is expected to fail.
+**Cost.** A child that the cluster never had needs quotes, if no other line shows the taxonomy. It has the bytes of that row.
+
+**Tests.** `CommandsTest.aDeletedOnlyChildIsOneId`, `anExcludedRowOfAnIdAndItsNameIsNotTakenForAChild` and `SegmentIdTest`.

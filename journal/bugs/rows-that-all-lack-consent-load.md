@@ -10,8 +10,10 @@
 
 A second test found that one `NULL`, `U` or second spelling hid the whole flag. Those now count as gaps or answers (`aGapOrASecondSpellingHidesNoFlag`).
 
-**Still open.** With `--op-column`, a flag is not matched with its row's op, since Parquet's other columns are searched one by one. That was not attempted. `rowsThatSayAddButAllLackConsentAreRefused` is expected to fail.
+**With `--op-column`** such adds still loaded, and a file in which only removals lacked consent was refused, since a flag was judged without its row's op. Only the adds' flags now count, partitions included. Parquet's other columns are read one by one, so a row group's ops are first read into a bit set.
+
+**Other spellings** loaded too: `marketing_consent`, `opt_in_status` and the value `denied`. Taking any name that ends in `consent` was rejected: `sms_consent` and `needs_consent` say nothing of advertising.
 
 **Cost.** A count named `dropped` that is always 1 needs `--ignore-column`.
 
-**Tests.** `ExportsTest.rowsThatAllLackConsentAreNoAdds` and the two after it.
+**Tests.** `ExportsTest.rowsThatAllLackConsentAreNoAdds` and the two after it, `rowsThatSayAddButAllLackConsentAreRefused` and the four after it, and `ParquetTest.onlyRemovalsMayLackConsent`.
