@@ -78,9 +78,9 @@ class AccessTest extends WithGateway {
             "GET /v1/loads/{id}",
             "DELETE /v1/loads/{id}");
     assertThat(forbiddenTo("producer"))
-        .hasSize(OPERATORS_ONLY.size() + 3)
+        .hasSize(OPERATORS_ONLY.size() + 4)
         .containsAll(OPERATORS_ONLY)
-        .contains("POST /v1/plans", "POST /v1/reach", "GET /v1/segments");
+        .contains("POST /v1/plans", "POST /v1/reach", "GET /v1/segments", "GET /v1/segment-ids");
   }
 
   /// The value is HMAC-SHA256 as `openssl dgst` gives it. Monitors keep it across upgrades.

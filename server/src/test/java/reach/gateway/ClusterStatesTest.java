@@ -86,6 +86,7 @@ class ClusterStatesTest extends WithStores {
         new Call(Work.READS_OR_SETS, "POST /v1/feeds/{name}", "{'signs':['a']}"),
         new Call(Work.READS_OR_SETS, "GET /v1/feeds/{name}"),
         new Call(Work.READS_OR_SETS, "GET /v1/segments"),
+        new Call(Work.READS_OR_SETS, "GET /v1/segment-ids?id=a"),
         new Call(Work.READS_OR_SETS, "GET /v1/snapshot"),
         new Call(Work.READS_OR_SETS, "GET /v1/pin-period"),
         new Call(Work.READS_OR_SETS, "GET /v1/expiry"),

@@ -207,6 +207,18 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Each gateway keeps its own samples",
+      withExceptions = AssertionError.class)
+  void twoGatewaysCompareTheBatchesOfOneLoad() throws Exception {
+    FormatLevel.learn(FormatLevel.SECOND);
+    String load = load(DIGEST);
+    server.switchGateway();
+    assertThat(List.of(add("?load=" + load, BASE64).statusCode(), commit(load).statusCode()))
+        .contains(400);
+  }
+
+  @Test
   void ofTwoFormsThatRaceOnlyOneIsSaved() {
     FormatLevel.learn(FormatLevel.SECOND);
     json(set(64, "lower"), 200);

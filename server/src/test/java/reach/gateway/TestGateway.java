@@ -104,7 +104,8 @@ final class TestGateway implements AutoCloseable, Queries {
   final Transport transport;
   final Dictionary dictionary;
   final Queues queues;
-  final Gateway gateway;
+  Gateway gateway;
+  private final Start start;
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   final AtomicBoolean ready = new AtomicBoolean(true);
@@ -234,7 +235,18 @@ final class TestGateway implements AutoCloseable, Queries {
             () -> obstacle,
             Optional::empty,
             () -> history);
-    gateway = new Gateway(config, backend, meters, queues);
+    start = () -> new Gateway(config, backend, meters, queues);
+    gateway = start.get();
+  }
+
+  private interface Start {
+    Gateway get() throws IOException;
+  }
+
+  /// Later requests go to a new gateway of the same cluster.
+  void switchGateway() throws IOException {
+    gateway.close();
+    gateway = start.get();
   }
 
   HttpRequest.Builder request(String path) {

@@ -424,10 +424,16 @@ class KafkaConsumerIT extends WithCluster {
     assertThat(refusal("--go-on-from", "old")).contains("no group has offsets for old");
     Files.writeString(temp.resolve("offsets/reach.old"), "1");
     copyThrough("1", "--go-on-from", "old");
+  }
 
-    Files.delete(temp.resolve("offsets/reach.old"));
+  @Test
+  void aTokenWithOtherPrefixesMayAcceptAReset() throws Exception {
+    useTokenFor("acme/", "geo/");
+    publish(0, message("acme/1", "a", "add"));
+    copyThrough("1");
     Files.delete(offsets());
-    useTokenFor("acme/", "tv/");
+
+    useTokenFor("acme/");
     assertThat(refusal()).contains("a token of other prefixes", "--accept reset");
     accept("reset");
     copyThrough("1");
