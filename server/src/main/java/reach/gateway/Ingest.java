@@ -349,7 +349,9 @@ final class Ingest {
       LoadContents replaced = load == LIVE ? null : loadPrefixes.contentsOf(load, soon);
       if (replaced != null) {
         staying.andNot(RoaringBitmap.or(replaced.readSegments(), batch.segments()));
-        staying.andNot(own.names().withPrefixes(Stream.ofNullable(replaced.prefix()).toList()));
+        if (replaced.prefix() instanceof String prefix) {
+          staying.andNot(own.names().withPrefixes(List.of(prefix)));
+        }
       }
       return backend.queries().held(households, staying, snapshot, soon);
     } catch (Refusal _) {
