@@ -307,6 +307,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [An erasure in unpadded Base64 passed and missed its households](bugs/erasure-in-unpadded-base64.md)
 - [A slow erasure skipped the check of encodings](bugs/slow-erasure-skips-the-encodings.md)
 - [Tiers A and D passed for adds and deletions](bugs/tiers-pass-for-changes.md)
+- [Two versions of a price passed for one](bugs/two-prices-pass-for-one.md)
 - [One hidden day let a harmed copy replace two better ones](bugs/one-hidden-day-outvotes-two-copies.md)
 - [The turns of abandoned changes made each other longer](bugs/abandoned-turns-feed-each-other.md)
 - [After an accepted loss, the voters waited for the gone nodes again](bugs/accepted-loss-awaits-gone-nodes-again.md)

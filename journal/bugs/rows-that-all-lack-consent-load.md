@@ -14,6 +14,8 @@ A second test found that one `NULL`, `U` or second spelling hid the whole flag. 
 
 **Other spellings** loaded too: `marketing_consent`, `opt_in_status` and the value `denied`. Taking any name that ends in `consent` was rejected: `sms_consent` and `needs_consent` say nothing of advertising.
 
+**One odd cell,** such as `Pending` or `-1`, still hid every no, as a third test found. No list of gaps is complete, so under a name of consent each no is now refused by itself.
+
 **Cost.** A count named `dropped` that is always 1 needs `--ignore-column`.
 
 **Tests.** `ExportsTest.rowsThatAllLackConsentAreNoAdds` and the two after it, `rowsThatSayAddButAllLackConsentAreRefused` and the four after it, and `ParquetTest.onlyRemovalsMayLackConsent`.

@@ -218,7 +218,16 @@ class ExportsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,0,\\N", "1,0,NULL", "TRUE,FALSE,NA", "Y,N,U", "true,false,1"})
+  @CsvSource({
+    "1,0,\\N",
+    "1,0,NULL",
+    "TRUE,FALSE,NA",
+    "Y,N,U",
+    "true,false,1",
+    "Yes,No,Pending",
+    "1,0,.",
+    "true,false,undefined"
+  })
   void aGapOrASecondSpellingHidesNoFlag(String yes, String no, String odd) {
     for (String name : List.of("consent", "flag")) {
       String text =
@@ -260,6 +269,8 @@ class ExportsTest {
     "marketing_consent,false,true",
     "consent_status,denied,granted",
     "consent,Not Given,pending",
+    "consent,0,-1",
+    "consent,No,Ask again",
     "opt_in_status,N,Y",
     "hasGdprConsent,0,1"
   })

@@ -23,7 +23,7 @@ public final class ChangeCodes {
 
   private static final Pattern YES_OR_NO = Pattern.compile("(?i)yes|no|true|false");
   private static final Pattern GAP =
-      Pattern.compile("(?i)\\\\N|[(<#]?(null|n/?a)[)>]?|none|nil|unknown");
+      Pattern.compile("(?i)\\\\N|[(<#]?(null|n/?a)[)>]?|none|nil|unknown|undefined|pending|\\.");
   private static final Pattern OF_A_FLOAT = Pattern.compile("(?<=\\d)[.,]0+$|^(?i:nan)$");
 
   /// By then a column that is not sorted has shown its other values, and a long input need not end

@@ -8,6 +8,8 @@ enum Flag {
   /// Nothing, as the name has a subject of its own, such as `homeowner`.
   NONE("(?!)"),
   KEEPS(".*[0FN].*"),
+  /// Unlike `valid` or `present`, it is never a count, so each no speaks for itself.
+  CONSENTS(".*[0FN].*"),
   ENDS(".*[1TY].*"),
   /// The name does not tell which, so only a yes beside a no shows that some row has ended.
   EITHER("(?=.*[0FN]).*[1TY].*");
@@ -17,9 +19,9 @@ enum Flag {
           "(meta(data)?|attributes|properties|props|data|payload|flags|privacy)?"
               + "(is|has|row|record)?(flag|flg|ind|indicator|status"
               + "|(?<keeps>valid|enabled|live|keep|present|included?|in(segment|audience|list)|membership"
-              + "|eligible|qualified|subscribed"
+              + "|eligible|qualified|subscribed)"
               // Consent to another channel, such as `sms_consent`, says nothing of advertising.
-              + "|(marketing|ads?|advertising|targeting|tracking|profiling|personali[sz]ation|sharing"
+              + "|(?<consents>(marketing|ads?|advertising|targeting|tracking|profiling|personali[sz]ation|sharing"
               + "|cookies?|gdpr|ccpa|tcf|user|customer|household|has|is){0,3}"
               + "(consent(ed)?|opt(ed)?in)(given|granted|status|state|(to|for)?(marketing|ads|advertising))?)"
               + "|(?<ends>disabled|excluded?|ended|exited|left|dropped|cancell?ed|archived|revoked|void(ed)?))"
@@ -28,6 +30,7 @@ enum Flag {
   /// Yes, no and unknown. Beside any other code they are grades or counts.
   private static final Pattern ANSWERS = Pattern.compile("[1TY0FNU?-]+");
 
+  private static final Pattern NO = Pattern.compile("(?i)no?|f(alse)?|0([.,]0+)?");
   private static final Pattern DENIAL =
       Pattern.compile(
           "(?i)(consent[ _-]?(status_)?)?(den(y|ied)|declined?|refused?|reject(ed)?|withdrawn|withheld)"
@@ -44,12 +47,19 @@ enum Flag {
     if (!name.matches()) {
       return NONE;
     }
+    if (name.group("consents") != null) {
+      return CONSENTS;
+    }
     return name.group("keeps") != null ? KEEPS : name.group("ends") != null ? ENDS : EITHER;
   }
 
   /// Whether a value is a word that ends its row, whatever the other rows say.
   boolean isDeniedBy(String value) {
-    return this == KEEPS && DENIAL.matcher(value).matches();
+    return switch (this) {
+      case CONSENTS -> NO.matcher(value).matches() || DENIAL.matcher(value).matches();
+      case KEEPS -> DENIAL.matcher(value).matches();
+      case NONE, ENDS, EITHER -> false;
+    };
   }
 
   /// @param codes the distinct first characters of the column's values, in upper case and in order

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -158,6 +157,10 @@ public final class RateCard {
     }
     if (!others.isEmpty()) {
       notes.accept("ignored the columns " + BadInput.quote(others));
+    }
+    boolean hasUnnamed =
+        header.names().stream().limit(RowShape.filled(header.names())).anyMatch(String::isBlank);
+    if (hasUnnamed || !others.isEmpty()) {
       earlier = new Long2IntOpenHashMap();
     }
   }
@@ -206,7 +209,7 @@ public final class RateCard {
       return;
     }
     String id = new String(row.segment(), UTF_8);
-    int details = Objects.hash(Arrays.hashCode(row.name()), row.cpm());
+    int details = Hashing.xxh3_64().hashCharsToInt(Arrays.toString(row.name()) + row.cpm());
     long key = Hashing.xxh3_64().hashBytesToLong(row.segment());
     if (earlier.mergeInt(key, details, (first, _) -> first) != details) {
       throw new BadInput(

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /// In these cards, a tilde ends a line.
 class RateCardTest {
@@ -95,6 +96,8 @@ class RateCardTest {
           segment,name,cpm,flag~a,x,8,1~a,x,2,0   @ only the current rows
           segment,name,cpm,ccy~a,,2,USD~b,,9,JPY  @ one currency
           segment,name,cpm,yr~a,x,8,27~a,x,2,25   @ only the current rows
+          ,segment,name,cpm~27,a,x,8~25,a,x,2     @ only the current rows
+          segment,name,cpm,yr~a,x27,2.75,27~a,x26,2.85,26 @ only the current rows
           segment,name,price~a,x,1                @ may hold the cpm
           a,x,1~segment,name,cpm~b,x,1            @ header is below it
           segment,name,cpm~a,'18-22 Kia,1~b,24,1  @ --no-apostrophes
@@ -104,6 +107,17 @@ class RateCardTest {
           """)
   void aCardWithTwoReadingsIsRefusedWithItsCause(String card, String cause) throws IOException {
     assertThat(read(card)).contains(cause);
+  }
+
+  @Test
+  void anEmptyLastColumnLetsTheLastRowWin() throws IOException {
+    assertThat(read("segment,name,cpm,~a,x,8,~a,x,2,~")).isEqualTo("a>x>8~a>x>2");
+  }
+
+  @Test
+  @ExpectedToFail("a spreadsheet that clears its last price saves the same bytes")
+  void aCardThatIsCutAfterItsLastCommaClearsNoPrice() throws IOException {
+    assertThat(read("segment,name,cpm~a,x,8~b,y,")).doesNotEndWith("b>y>");
   }
 
   @Test
