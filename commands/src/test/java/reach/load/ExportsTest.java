@@ -245,14 +245,15 @@ class ExportsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "segment,household,consent,op\na,h1,%s,add\na,h2,%s,remove\n",
-        "{'segment':'a','household':'h1','consent':%s,'op':'add'}\n"
-            + "{'segment':'a','household':'h2','consent':%s,'op':'remove'}\n"
+        "segment,household,consent,op\na,h1,#,add\na,h2,false,remove\n",
+        """
+        {"segment":"a","household":"h1","consent":#,"op":"add"}
+        {"segment":"a","household":"h2","consent":false,"op":"remove"}
+        """
       })
-  void onlyRemovalsMayLackConsent(String form) {
-    String text = form.replace('\'', '"');
-    assertThat(Loaded.text(text.formatted(true, false), "--op-column=op").saved()).hasSize(2);
-    assertThat(Loaded.text(text.formatted(false, false), "--op-column=op").refusal())
+  void onlyRemovalsMayLackConsent(String text) {
+    assertThat(Loaded.text(text.replace("#", "true"), "--op-column=op").saved()).hasSize(2);
+    assertThat(Loaded.text(text.replace("#", "false"), "--op-column=op").refusal())
         .contains("--ignore-column \"consent");
   }
 

@@ -349,7 +349,8 @@ final class Ingest {
       LoadContents replaced = load == LIVE ? null : loadPrefixes.contentsOf(load, soon);
       if (replaced != null) {
         staying.andNot(RoaringBitmap.or(replaced.readSegments(), batch.segments()));
-        if (replaced.prefix() instanceof String prefix) {
+        String prefix = replaced.prefix();
+        if (prefix != null) {
           staying.andNot(own.names().withPrefixes(List.of(prefix)));
         }
       }
