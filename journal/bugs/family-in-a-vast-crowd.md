@@ -26,7 +26,7 @@ A pool of at least 50,000 segments, with a mean size of half the picks' and unde
 
 **Cost.** Such plans with 100 to 500 picks took 2 to 9 s of CPU, against about 1 s, whether or not there was a family. I calculated that 80 of the dearest would take 23 s on 32 cores, which was too hopeful.
 With [80 planners and 2M changes a second](like-segments-outlast-the-30-seconds.md) on 300,000 segments of 130 among 400,000 households, seed 9841, 11 plans of 432 were refused. On 0.7.0 none of 457 were, and the longest wait was 27 s. Each is one run.
-So the trial breaks the 30 s there. It stays, since a wrong answer is worse than a refusal. `VastCrowdTest.crowdWithNoFamilyIsScannedLessThanTwice` is expected to fail.
+So the trial broke the 30 s there. [A pursuit](#a-pursuit-in-place-of-the-race) has since replaced it.
 
 **Test.** `VastCrowdTest.familyIsFoundByATrial`, which got 94.4%.
 
@@ -36,10 +36,37 @@ An independent test of that fix got 92% among 90,000 like segments, once the poo
 My first rule asked for 25,000 segments with half the size of the median pick. Picks in a narrow target are small, so that doubled the pairs of gentle data in `WorkTest`.
 The old rule stays, and it is now also enough that 25,000 have half the size of both the plan's own picks and the largest candidates. `MixedCrowdTest` has both cases.
 
+## A pursuit in place of the race
+
+**Cause of the cost.** A race has only bounds on the segments outside its round. Among like segments all gains fall together, so the bounds go stale in a few steps, and the pool is read three to six times.
+
+**Wrong guess.** I had meant to race only on a sign of a family. But a family whose members lead by one household need leave no sign in the plan, so that could lose families which were being found.
+
+**Fix.** `Pursuit` keeps every gain exact, by taking each covered household's row from a `Ledger`. It reads only the rows that greedy covers before the plan is proved, and a target's once more. Being cheap, it is also used on larger crowds, and on those of few large segments.
+The sign only raises its limit: a pick that overlaps the earlier ones less than Chernoff's bound allows any unrelated segment of the pool.
+
+The share of greedy's reach, millions of pairs scanned and seconds of CPU. Each is one plan in one process on a busy machine, with a first form of the pursuit that had no limit.
+
+| segments among households | question | no trial | race | pursuit |
+|---|---|---|---|---|
+| 300,000 of 130 among 400,000 | 1,000 picks, 97% target | 98.8%, 24, 2.2 | 98.8%, 128, 5.1 | 98.8%, 34, 2.4 |
+| | 1,000, 50% | 98.9%, 21, 1.5 | 98.9%, 64, 3.6 | 98.9%, 47, 1.8 |
+| 220,000 of 130 among 60,000 | 500 | 98.3%, 20, 1.8 | 98.3%, 184, 10.0 | 98.3%, 46, 2.2 |
+| | 500, a family 6% ahead | 93.6%, 19, 1.5 | 100%, 162, 8.0 | 100%, 45, 2.1 |
+| 1.2M of 167 among 60,000 | 300 | 98.9%, 24, 3.1 | none | 98.9%, 135, 7.3 |
+| | 300, 10% | 98.3%, 67, 1.8 | none | 98.3%, 128, 3.0 |
+| 10,000 of 4,000 among 480,000 | 60, 50% | 99.7%, 27, 1.3 | none | 99.7%, 76, 1.9 |
+
+The first form doubled a draft's columns without end while drafts failed. Where bands of 4,000 each led by one household, it scanned 226M pairs and still settled three steps at a time. Columns are now limited to 3M pairs.
+
+Pursuing every vast crowd raised the pairs of flat data in `WorkTest` by half, so past 45M pairs the mean segment must be like the largest.
+
+**Cost.** Crowds that had no trial now pay for a pursuit, which can double a plan's CPU. The run with 80 planners and 2M changes a second was not repeated.
+
+**Tests.** `VastCrowdTest.crowdWithNoFamilyIsScannedLessThanTwice` and `familyIsFoundWhereATrialIsTooDear` had been expected to fail. The second passes by the sign.
+`HardCatalogTest.familyInACrowdTooDearForARaceIsFoundByAPursuit` has few large segments, and `RaceTest.soDoesAPursuit` compares the picks with exact greedy's.
+
 ## Still open
 
-A larger crowd gets no trial, and wide lists may have made its misses more frequent. Plans on 200M such pairs already wait nearly 30 s, so neither a trial nor more screens fit.
-`VastCrowdTest.familyIsFoundWhereATrialIsTooDear` is expected to fail.
-
-The next thing to try is to race only a plan that shows a sign of a family: its screens' gains grow, or many of its picks share no household where chance would have them overlap.
-A trial on a share of the circle [failed for far larger segments](hidden-family-gets-under-95.md#a-failed-try-at-a-trial-on-a-share-of-the-circle), and was not tried here. Segments of 130 households leave no share that is both small and telling.
+A pursuit of over 120M pairs, or 240M with a sign, does not start: the fifth row shows what it would add to plans that already wait nearly 30 s. `HardCatalogTest.familyInACrowdTooDearForATrialIsFound` is expected to fail.
+Small crowds are still raced first, so the seven limits in `NearTieByDefaultTest` still fail. Pursuing those first was not tried.

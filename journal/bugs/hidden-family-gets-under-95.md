@@ -17,6 +17,7 @@ The table is of a first form, with 30M for every crowd and 240M in all.
 
 **What is left.** Crowds that no sprint holds, which is over 16M pairs. With 22M and 25M, 2 and 3 of 12 seeds stayed unproved, and the worst got 92.7%. The last row gets no trial. With rounds of up to 60M pairs and 480M in all, its trial doubled the plan's CPU time and still gave up on all 12 seeds with a target. Each band ties with the crowd, so a round settles few steps.
 Finishing would take several seconds of CPU for every plan on such a crowd, with a family or without. Raising `sketch_pairs` pays that.
+[A pursuit](family-in-a-vast-crowd.md#a-pursuit-in-place-of-the-race) has since moved that limit to about 120M pairs.
 
 **The first form was too dear.** On one node with 80 planners and about two free cores, `reach bench --shape flat --pairs 100M --ingest 200k` had three refusals and a wait of 57 s, where 0.7.0's longest was 15 s.
 A narrow target's rows made a round look cheap, but its census listed 4M candidates and took 2 s. A trial now counts 40 pairs for each candidate of a census, and 600 for each racer.

@@ -57,6 +57,10 @@ public record Budgets(
 
   /// Makes a study of little data plan as if no trial could be afforded.
   public Budgets withoutTrials() {
+    return withTrialPairs(0);
+  }
+
+  public Budgets withTrialPairs(long pairs) {
     return new Budgets(
         leastCovered,
         coveredPerPick,
@@ -67,7 +71,7 @@ public record Budgets(
         pageWeight,
         leaders,
         hugePool,
-        0);
+        pairs);
   }
 
   public static Budgets of(SketchSpec spec) {

@@ -1,8 +1,6 @@
 package reach.plan;
 
 import it.unimi.dsi.fastutil.ints.IntComparator;
-import java.util.List;
-import java.util.stream.Stream;
 import reach.question.Audience;
 
 /// A plan request in segment numbers, with what the size table says of it.
@@ -64,14 +62,12 @@ public record Problem(
 
   /// The same, among only the households of the included segments.
   public Problem withinIncluded() {
-    List<int[]> clauses = Stream.concat(audience.anyOf().stream(), Stream.of(include)).toList();
-    Audience within = new Audience(audience.allOf(), clauses, audience.noneOf());
     return new Problem(
         k,
         include,
         includeSizes,
         pool,
-        within,
+        audience.within(include),
         population,
         targetBound,
         targetGuess,

@@ -66,6 +66,11 @@ public final class Audience {
     return new Audience(allOf, anyOf, both);
   }
 
+  /// The part of this audience that at least one of the segments holds.
+  public Audience within(int[] segments) {
+    return new Audience(allOf, Stream.concat(anyOf.stream(), Stream.of(segments)).toList(), noneOf);
+  }
+
   private Object[] lists() {
     return new Object[] {allOf, anyOf.toArray(), noneOf};
   }

@@ -187,6 +187,28 @@ class HardCatalogTest {
     }
   }
 
+  /// A round of a race would read the crowd's 5M pairs, and may read only 4M.
+  @Test
+  void familyInACrowdTooDearForARaceIsFoundByAPursuit() throws IOException {
+    addHiddenFamily(/* graded= */ 30);
+    data.add("few", IntStream.range(59_900, 60_000).toArray());
+    List<PlanRequest> requests =
+        List.of(
+            withoutDecoys(),
+            HardCatalog.from(60).barring("m/decoy/").noneOf("few").request(),
+            HardCatalog.from(61).barring("m/decoy/").including("few").noneOf("bought").request());
+
+    try (Lab lab = new Lab(data.source(), dir)) {
+      for (int seed = 0; seed < 9; seed++) {
+        PlanRequest request = requests.get(seed % requests.size());
+        Budgets budgets = Budgets.of(Ask.seeded(seed)).withTrialPairs(4_000_000);
+        Lab.Score score = lab.score(request, lab.plan(request, Ask.seeded(seed), budgets));
+        expectThePromise(score, request, seed);
+        assertThat(score.answer().proved()).isTrue();
+      }
+    }
+  }
+
   private static PlanRequest withoutDecoys() {
     return HardCatalog.from(60).barring("m/decoy/").noneOf("bought").request();
   }

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.PlanRequest;
 import reach.study.Lab;
 
@@ -45,9 +44,6 @@ class VastCrowdTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the trial shows that there is no family",
-      withExceptions = AssertionError.class)
   void crowdWithNoFamilyIsScannedLessThanTwice() {
     PlanRequest request = Ask.plan(BANDS).from("like/").request();
     assertThat(lab.plan(request, Ask.seeded(0)).sketch().scannedPairs())
@@ -55,9 +51,6 @@ class VastCrowdTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A trial of a larger crowd would make plans too slow",
-      withExceptions = AssertionError.class)
   void familyIsFoundWhereATrialIsTooDear() {
     assertThat(Untried.score(lab, REQUEST, Ask.seeded(0)).quality()).isGreaterThanOrEqualTo(0.95);
   }

@@ -21,6 +21,10 @@ final class Contenders {
     static Entry above(long gain) {
       return new Entry(ANY, gain);
     }
+
+    static int[] segmentsOf(List<Entry> entries) {
+      return entries.stream().mapToInt(Entry::segment).toArray();
+    }
   }
 
   /// With room for sorting them.

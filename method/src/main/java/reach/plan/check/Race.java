@@ -1,5 +1,7 @@
 package reach.plan.check;
 
+import static reach.plan.check.Contenders.Entry.segmentsOf;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -43,11 +45,8 @@ public final class Race {
   /// A trial may cost as much as this many of the dearest rounds that it could start with.
   private static final double TRIAL_ROUNDS = 16;
 
-  /// A [vast crowd][#isVastCrowd] gets a trial if it has at most this many times
-  /// [Budgets#trialPairs]. That takes up to ten seconds of one core.
-  private static final double VAST_PAIRS = 1.5;
-
-  /// Its lists cost more than its pairs, so that trial may cost this many times the usual.
+  /// A vast crowd's lists cost more than its pairs, so its trial may cost this many times the
+  /// usual.
   private static final double VAST_COST = 2;
 
   /// Each may also have this many rounds, which each wait for the slowest group.
@@ -68,7 +67,7 @@ public final class Race {
   private static final double QUALIFYING_RATE = 1 / 24.0;
 
   /// Looking up a list in every group costs about as much as this many pairs.
-  private static final double LIST_COST = 300;
+  static final double LIST_COST = 300;
 
   /// A race costs at least this many for each racer, and a census for each candidate.
   private static final double RACER_COST = 600;
@@ -76,7 +75,7 @@ public final class Race {
   private static final double CANDIDATE_COST = 40;
 
   /// A row costs this many besides its own.
-  private static final double ROW_COST = 80;
+  static final double ROW_COST = 80;
 
   /// This many racers leave room for a draft of four steps.
   private static final int MAX_RACERS = 200_000;
@@ -140,7 +139,9 @@ public final class Race {
 
   /// The plan or greedy's picks, whichever reaches more, as far as a trial can tell. A round may
   /// read [Budgets#trialPairs], or half as many if the challenge searched the whole crowd.
-  public Outcome trial(Outcome plan) {
+  ///
+  /// @param vast whether to start however many candidates there are
+  Outcome trial(Outcome plan, boolean vast) {
     long least = lowGain(plan);
     int[] field = contenders.upTo(Entry.above(least - 1), MAX_RACERS);
     // Even in a narrow target, the gateway ranks every racer, and a census lists every candidate.
@@ -149,33 +150,14 @@ public final class Race {
     double most = (double) context.budgets.trialPairs();
     double round = plan.standing() == Outcome.Standing.UNSEARCHED ? most : most / 2;
     isTrial = true;
-    boolean vast = problem.pool().pairsAtMost() < VAST_PAIRS * most && isVastCrowd(plan);
     allowance = TRIAL_ROUNDS * round * (vast ? VAST_COST : 1);
     if (problem.slots() > 2 * STEPS_AHEAD) {
       pace.hurry();
     }
     boolean affordable =
         (vast || (listing < most && cost(field) < round))
-            && staysShort(FEWEST_ROUNDS * costOfTarget());
+            && staysShort(FEWEST_ROUNDS * costOfTarget(context));
     return affordable && !isProved(plan) ? follow(plan, Proof.PROMISED) : plan;
-  }
-
-  /// Whether the pool has more segments than other trials may list, of about the picks' size. No
-  /// sample shows a family there, as each member leads only once the last is picked. Tiny segments
-  /// may lower the mean, so it is enough that half as many are also like the pool's largest.
-  private boolean isVastCrowd(Outcome plan) {
-    Candidates pool = problem.pool();
-    double many = (double) context.budgets.trialPairs() / RACER_COST;
-    int[] own = SegmentLists.without(plan.picks(), problem.include());
-    int[] largest = SegmentLists.first(pool.largest(), problem.slots());
-    double like = Math.max(meanSize(own), meanSize(largest)) / 2;
-    return (double) pool.count() >= many
-        && (2 * pool.pairsAtMost() / (double) pool.count() >= meanSize(plan.picks())
-            || pool.largerThan(like).map(some -> some.length >= many / 2).orElse(true));
-  }
-
-  private double meanSize(int[] segments) {
-    return sizeOf(segments) / Math.max(1, segments.length);
   }
 
   /// The plan if it reaches `share` of what greedy does, and otherwise greedy's picks.
@@ -201,7 +183,7 @@ public final class Race {
     int[] picks = Arrays.copyOfRange(plan.picks(), first, plan.picks().length);
     long least = lowGain(plan);
     Entry horizon = Entry.above(least - 1);
-    Outcome counted = plan.counts().exact() ? plan : counted(plan.picks(), plan);
+    Outcome counted = counted(counter, plan);
     included = Arrays.stream(counted.counts().gains(), 0, first).sum();
     covered = included;
     long reach = counted.counts().reach();
@@ -266,17 +248,25 @@ public final class Race {
   ///
   /// @param least see [#lowGain]
   private boolean sprint(long least, int unsettled) {
-    Sprint sprint = new Sprint(context, contenders, lastOfField(least));
-    if (sprint.segments().length == 0) {
+    Sprint sprint =
+        new Sprint(context, contenders.holding(Sprint.mostPairs(context), lastOfField(least)));
+    int[] racers = sprint.segments();
+    if (racers.length == 0) {
       return false;
     }
-    double cost = cost(sprint.segments()) + sprint.extraCost() + costOfRound();
+    double cost = cost(racers) + sprint.extraCost() + costOfRound();
     if (charge(cost)) {
-      prepare(sprint.segments().length);
+      prepare(racers.length);
       Source source = isLong ? context.source.inBackground() : context.source;
-      List<Entry> picks = sprint.run(source, open(), unsettled);
-      picks.forEach(this::take);
-      pace.noteSprint(picks.size(), cost);
+      Entry outsider = contenders.bestBeside(racers);
+      Sprint.Result result =
+          sprint.run(
+              source, open(), unsettled, pick -> contenders.order.compare(pick, outsider) < 0);
+      for (int place = 0; place < racers.length; place++) {
+        contenders.lower(racers[place], result.gainsLeft()[place]);
+      }
+      result.picks().forEach(this::take);
+      pace.noteSprint(result.picks().size(), cost);
     }
     return true;
   }
@@ -408,13 +398,18 @@ public final class Race {
 
   private long[] ask(Question.Shares question) {
     prepare(question.racers());
+    double pairs = Math.min(sizeOf(question.draft()) + sizeOf(question.others()), costOfRows());
+    return ask(context, question, pairs, isLong);
+  }
+
+  /// Asks in parts. Each looks up every list again, so only the pairs are worth spreading.
+  static long[] ask(Context context, Question.Shares question, double pairs, boolean background) {
     int groups = context.source.groups();
     double atOnce = Math.min(HOUSEHOLDS_PER_ROUND, groups * HOUSEHOLDS_PER_CALL);
-    // Each part looks up every list again, so only the pairs are worth spreading.
-    double pairs = Math.min(sizeOf(question.draft()) + sizeOf(question.others()), costOfRows());
     double parts =
-        Math.max(pairs / groups / Source.PAIRS_PER_CALL, (double) problem.population() / atOnce);
-    return context.source.shares(question, (int) (parts * question.arc().rate()) + 1, isLong);
+        Math.max(
+            pairs / groups / Source.PAIRS_PER_CALL, (double) context.problem.population() / atOnce);
+    return context.source.shares(question, (int) (parts * question.arc().rate()) + 1, background);
   }
 
   private Audience open() {
@@ -448,9 +443,10 @@ public final class Race {
   }
 
   /// What it costs a round to find the households that the included segments leave of the target.
-  private double costOfTarget() {
+  static double costOfTarget(Context context) {
+    Problem problem = context.problem;
     return (problem.audience().isEveryone() ? 0 : problem.targetBound())
-        + sizeOf(problem.include());
+        + Arrays.stream(problem.include()).mapToDouble(context::sizeAtMost).sum();
   }
 
   private double costOfCensus() {
@@ -490,7 +486,13 @@ public final class Race {
   }
 
   private Outcome greedy(Outcome plan) {
-    List<Entry> steps = taken.stream().sorted(contenders.order).limit(problem.slots()).toList();
+    return greedy(
+        context, plan, taken.stream().sorted(contenders.order).limit(problem.slots()).toList());
+  }
+
+  /// Greedy's finished plan, in place of one that was counted exactly.
+  static Outcome greedy(Context context, Outcome plan, List<Entry> steps) {
+    Problem problem = context.problem;
     long[] gains =
         LongStream.concat(
                 Arrays.stream(plan.counts().gains(), 0, problem.include().length),
@@ -502,12 +504,12 @@ public final class Race {
     return greedy;
   }
 
-  private Outcome counted(int[] picks, Outcome plan) {
-    Counts counts = counter.exactly(new Segments.Ranked(picks));
-    return new Outcome(picks, counts, plan.households(), plan.pairs());
-  }
-
-  private static int[] segmentsOf(List<Entry> picks) {
-    return picks.stream().mapToInt(Entry::segment).toArray();
+  /// With exact counts.
+  static Outcome counted(ReachCounter counter, Outcome plan) {
+    if (plan.counts().exact()) {
+      return plan;
+    }
+    Counts counts = counter.exactly(new Segments.Ranked(plan.picks()));
+    return new Outcome(plan.picks(), counts, plan.households(), plan.pairs());
   }
 }

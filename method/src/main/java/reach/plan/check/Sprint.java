@@ -2,7 +2,7 @@ package reach.plan.check;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import reach.plan.Context;
 import reach.plan.Memory;
 import reach.plan.Source;
@@ -31,7 +31,6 @@ final class Sprint {
   private static final int BYTES_PER_COLUMN = 48;
 
   private final Context context;
-  private final Contenders contenders;
 
   /// Ascending, each with a bound on its gain.
   private final List<Entry> racers;
@@ -39,21 +38,24 @@ final class Sprint {
   private final long pairs;
   private int households;
 
-  /// Takes as many of the best contenders up to `last` as a plan may hold.
-  Sprint(Context context, Contenders contenders, Entry last) {
+  /// @param picks greedy's, among the racers
+  /// @param gainsLeft what each racer adds after those
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  record Result(List<Entry> picks, int[] gainsLeft) {}
+
+  /// @param racers their bounds add up to at most [#mostPairs]
+  Sprint(Context context, List<Entry> racers) {
     this.context = context;
-    this.contenders = contenders;
-    racers = contenders.holding(Math.min(MAX_PAIRS, context.budgets.heldPairs()), last);
+    this.racers = racers;
     pairs = racers.stream().mapToLong(Entry::gain).sum();
   }
 
-  int[] segments() {
-    return racers.stream().mapToInt(Entry::segment).toArray();
+  static int mostPairs(Context context) {
+    return Math.min(MAX_PAIRS, context.budgets.heldPairs());
   }
 
-  /// No segment that it leaves out comes before this.
-  Entry outsider() {
-    return contenders.bestBeside(segments());
+  int[] segments() {
+    return Entry.segmentsOf(racers);
   }
 
   /// What it costs beyond a count of the same segments, in pairs.
@@ -61,10 +63,9 @@ final class Sprint {
     return PAIR_COST * (double) pairs;
   }
 
-  /// Returns up to `steps` of greedy's next picks, and notes what its racers add after those.
-  List<Entry> run(Source source, Audience open, int steps) {
+  /// Follows greedy for up to `steps`, while its picks are wanted.
+  Result run(Source source, Audience open, int steps, Predicate<Entry> wanted) {
     int[] segments = segments();
-    Entry outsider = outsider();
     Lists columns = read(source, open, segments);
     context.memory.checkpoint();
     Greedy.Start start =
@@ -73,14 +74,13 @@ final class Sprint {
             households,
             steps,
             (a, b) -> context.problem.byName().compare(segments[a], segments[b]),
-            (place, gain) ->
-                contenders.order.compare(new Entry(segments[place], gain), outsider) < 0);
+            (place, gain) -> wanted.test(new Entry(segments[place], gain)));
     context.memory.hold(Memory.Use.SAMPLE, 0);
-    IntStream.range(0, segments.length)
-        .forEach(place -> contenders.lower(segments[place], start.gainsLeft()[place]));
-    return start.picks().stream()
-        .map(pick -> new Entry(segments[pick.column()], pick.households().length))
-        .toList();
+    List<Entry> picks =
+        start.picks().stream()
+            .map(pick -> new Entry(segments[pick.column()], pick.households().length))
+            .toList();
+    return new Result(picks, start.gainsLeft());
   }
 
   /// The bounds say how much room each column needs, so small pages go straight into one array.

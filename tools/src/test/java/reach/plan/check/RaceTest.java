@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +86,45 @@ class RaceTest {
         }
       }
     }
+  }
+
+  @Test
+  void soDoesAPursuit() throws IOException {
+    int finished = 0;
+    for (long seed = 0; seed < CATALOGS; seed++) {
+      TinyCatalog catalog = new TinyCatalog(seed);
+      ExactGreedy exact = new ExactGreedy(new PairIndex(catalog.source));
+      Names names = new SourceNames(catalog.source);
+      try (OneProcess product = load(catalog.source, dir.resolve("catalog-" + seed))) {
+        for (int question = 0; question < 4; question++) {
+          PlanRequest request = catalog.ask(150).request();
+          var pursuit =
+              new Raced<>(request, names, TinyCatalog.BUDGETS, RaceTest::pursued, shards -> shards);
+          int[] picks = product.answer(pursuit, Ask.seeded(seed)).outcome();
+          if (picks.length > request.include().size()) {
+            finished++;
+            assertThat(picks)
+                .as("catalog %d, %s", seed, request)
+                .isEqualTo(exact.plan(request).picks().toIntArray());
+          }
+        }
+      }
+    }
+    assertThat(finished).isGreaterThan(2 * CATALOGS);
+  }
+
+  /// Only the included segments, if those are good enough or it gives up.
+  private static int[] pursued(Context context, ReachCounter counter) {
+    int[] include = context.problem.include();
+    if (context.problem.pool().count() == 0) {
+      return include;
+    }
+    Function<int[], Outcome> planOf =
+        picks -> new Outcome(picks, counter.exactly(new Segments.Ranked(picks)), 0, 0);
+    return new Pursuit(context, planOf.apply(context.problem.largest()))
+        .against(planOf.apply(include), Double.MAX_VALUE)
+        .map(Outcome::picks)
+        .orElse(include);
   }
 
   /// Each chain's segments overlap only each other, and thousands tie at every step.
@@ -285,8 +326,20 @@ class RaceTest {
   }
 
   private record Raced<T>(
-      PlanRequest request, Names names, Budgets budgets, BiFunction<Context, ReachCounter, T> race)
+      PlanRequest request,
+      Names names,
+      Budgets budgets,
+      BiFunction<Context, ReachCounter, T> race,
+      UnaryOperator<Shards> filter)
       implements Query<Raced.Result<T>> {
+    Raced(
+        PlanRequest request,
+        Names names,
+        Budgets budgets,
+        BiFunction<Context, ReachCounter, T> race) {
+      this(request, names, budgets, race, CountsOnly::new);
+    }
+
     record Result<T>(T outcome, Shards.Usage usage) {}
 
     @Override
@@ -318,8 +371,7 @@ class RaceTest {
     private Result<T> run(Problem problem, Setting setting) {
       Memory memory = new Memory(setting.limit());
       Source source =
-          new Source(
-              new CountsOnly(setting.shards()), memory, budgets.pageWeight(), Hindsight.NONE);
+          new Source(filter.apply(setting.shards()), memory, budgets.pageWeight(), Hindsight.NONE);
       Arc circle = Arc.whole(setting.spec().seed());
       var counter = new ReachCounter(source, problem.audience(), circle);
       T outcome = race.apply(new Context(problem, budgets, source, memory, circle), counter);
