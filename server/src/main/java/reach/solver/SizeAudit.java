@@ -1,18 +1,14 @@
 package reach.solver;
 
 import java.time.Duration;
-import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reach.base.Deadline;
-import reach.base.Reason;
 import reach.base.Refusal;
 import reach.question.GroupTotals;
-import reach.rpc.Refusals;
 import reach.runtime.Loop;
 import reach.runtime.Timing;
-import reach.runtime.Versioned;
 import reach.wire.FormatLevel;
 
 /// Has the standing sizes counted afresh if they do not add up to what the replicas hold. Steps
@@ -35,9 +31,10 @@ final class SizeAudit implements Loop.Step {
   private final StandingSizes sizes;
   private final BooleanSupplier hasOldNodes;
 
-  /// Whether an audit has passed and none has failed since.
+  /// Whether the last audit passed, or one with every replica has and none has failed since.
   private volatile boolean confirmed;
 
+  private boolean confirmedByAll;
   private volatile boolean suspect;
   private volatile boolean rolling;
 
@@ -60,9 +57,11 @@ final class SizeAudit implements Loop.Step {
   @Override
   public Duration run() {
     try {
-      if (sizes.has(0) && !sizes.isBeingReplaced()) {
+      if (sizes.lacksItsRecount()) {
+        sizes.recount();
+      } else if (sizes.isUsable()) {
         suspect |= isBeforeUpgrade();
-        rolling = !confirmed && isBeforeUpgrade() && hasOldNodes.getAsBoolean();
+        rolling = !confirmedByAll && isBeforeUpgrade() && hasOldNodes.getAsBoolean();
         audit();
       }
     } catch (Refusal refusal) {
@@ -77,32 +76,24 @@ final class SizeAudit implements Loop.Step {
         sizes.read(
             (table, at) ->
                 new Claimed(at.snapshot(), new GroupTotals(table.pairs(), table.population())));
-    var held = new GroupTotals(0, 0);
-    for (int group = 0; group < routes.sharding.groups(); group++) {
-      held = held.plus(agreedBy(group, own.snapshot));
-    }
-    confirmed = held.equals(own.totals);
-    if (!confirmed) {
+    var held = new HeldTotals(routes, own.snapshot);
+    Optional<GroupTotals> agreed = held.agreed();
+    if (agreed.isEmpty()) {
+      // While replicas still differ, a new count would be no better.
+      confirmed = confirmedByAll;
+    } else if (agreed.get().equals(own.totals)) {
+      confirmed = true;
+      confirmedByAll |= held.hasEveryReplica();
+    } else if (held.hasEveryReplica() || !(isBeforeUpgrade() && hasOldNodes.getAsBoolean())) {
+      // A replica on 0.7.0 gives no totals, but could give the new count.
+      confirmed = false;
+      confirmedByAll = false;
       suspect = true;
       LOG.warn(
-          "Counting the segments' sizes afresh: they give {}, and the shards {}", own.totals, held);
+          "Counting the segments' sizes afresh: they give {}, and the shards {}",
+          own.totals,
+          agreed.get());
       sizes.recount();
     }
-  }
-
-  /// While replicas still differ, a new count would be no better.
-  private GroupTotals agreedBy(int group, long snapshot) {
-    byte[] request = Versioned.write(new GroupTotals.Request(group, snapshot));
-    Deadline deadline = Deadline.after(Timing.ATTEMPT_TIMEOUT);
-    List<GroupTotals> answers =
-        routes.manifest.replicas(group).stream()
-            .map(node -> routes.transport.call(node.rpc(), GroupTotals.METHOD, request, deadline))
-            .map(reply -> Versioned.read(Refusals.await(reply), GroupTotals.class))
-            .distinct()
-            .toList();
-    if (answers.size() != 1) {
-      throw new Refusal(Reason.UNAVAILABLE, "the replicas of group " + group + " differ");
-    }
-    return answers.getFirst();
   }
 }

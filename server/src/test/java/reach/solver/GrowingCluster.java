@@ -52,6 +52,11 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
   /// The pairs that one replica claims beyond its peers.
   volatile long surplusOfOneReplica;
 
+  /// The nodes that refuse to give their totals.
+  final Set<Member> withoutTotals = ConcurrentHashMap.newKeySet();
+
+  volatile boolean sumsHaveExpired;
+
   private final Signal applied = new Signal();
   private final List<StepServer> servers = new ArrayList<>();
   private volatile long snapshot;
@@ -132,6 +137,9 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
   }
 
   private byte[] totals(Member node, byte[] message) {
+    if (withoutTotals.contains(node)) {
+      throw new Refusal(Reason.UNAVAILABLE, "it is down, or runs the older release");
+    }
     long pairs = Versioned.read(message, GroupTotals.Request.class).snapshot() * (GAIN + 1);
     long surplus = node.equals(shardNodes.getFirst()) ? surplusOfOneReplica : 0;
     return Versioned.write(new GroupTotals(pairs + surplus, 0));
@@ -147,6 +155,9 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
     List<Tally> tallies = new ArrayList<>();
     for (Question question : request.questions()) {
       if (question instanceof Question.Growth growth) {
+        if (sumsHaveExpired) {
+          throw new Refusal(Reason.SNAPSHOT_EXPIRED, "the snapshot is gone");
+        }
         counts.incrementAndGet();
         tallies.add(sums(group, (int) (request.snapshot() - growth.since())));
       } else {

@@ -50,14 +50,7 @@ class SizeAuditTest {
   @Test
   void noQueryGetsWrongSizesOnceTheGatewayIsHealthyOrKnowsOfThem() {
     try (var cluster = new GrowingCluster(1, 0)) {
-      cluster.growTo(3);
-      cluster.newestAt(0, PATIENCE);
-      StandingSizes sizes = cluster.sizes.getFirst();
-      sizes.read(
-          (table, _) -> {
-            table.add(5, -200);
-            return table;
-          });
+      StandingSizes sizes = withWrongSizes(cluster);
       var hasOldNodes = new AtomicBoolean(true);
       var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes, hasOldNodes::get);
       cluster.surplusOfOneReplica = 7;
@@ -78,20 +71,80 @@ class SizeAuditTest {
   }
 
   @Test
+  void aNodeThatIsDownLeavesNoDoubtAndStartsNoCount() {
+    try (var cluster = new GrowingCluster(1, 0)) {
+      cluster.growTo(3);
+      cluster.newestAt(0, PATIENCE);
+      StandingSizes sizes = cluster.sizes.getFirst();
+      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes, () -> false);
+      int counts = cluster.counts.get();
+      cluster.withoutTotals.add(cluster.shardNodes().getFirst());
+      audit.run();
+      assertThat(audit.isInDoubt()).isFalse();
+
+      cluster.surplusOfOneReplica = 7;
+      cluster.withoutTotals.clear();
+      audit.run();
+      assertThat(audit.isInDoubt()).as("once it is back, and differs").isTrue();
+      assertThat(cluster.counts).hasValue(counts);
+    }
+  }
+
+  @Test
+  void wrongSizesWaitForANodeOnTheOlderReleaseButNotForOneThatIsDown() {
+    try (var cluster = new GrowingCluster(1, 0)) {
+      StandingSizes sizes = withWrongSizes(cluster);
+      var hasOldNodes = new AtomicBoolean(true);
+      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes, hasOldNodes::get);
+      int counts = cluster.counts.get();
+      cluster.withoutTotals.add(cluster.shardNodes().getFirst());
+      audit.run();
+      assertThat(cluster.counts).hasValue(counts);
+
+      hasOldNodes.set(false);
+      audit.run();
+      assertThat(cluster.newestAt(0, PATIENCE)).isEqualTo(cluster.trueSizes());
+    }
+  }
+
+  @Test
+  void sizesThatAreKnownToBeWrongServeNobodyUntilACountSucceeds() {
+    try (var cluster = new GrowingCluster(1, 0)) {
+      StandingSizes sizes = withWrongSizes(cluster);
+      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes, () -> false);
+      cluster.sumsHaveExpired = true;
+      audit.run();
+      assertThat(sizes.isUsable()).isFalse();
+      assertThat(sizes.hasForPeer(0)).isFalse();
+
+      cluster.sumsHaveExpired = false;
+      audit.run();
+      assertThat(cluster.newestAt(0, PATIENCE)).isEqualTo(cluster.trueSizes());
+      assertThat(sizes.isUsable()).isTrue();
+      assertThat(sizes.hasForPeer(0)).isTrue();
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "a gateway goes on with its table until an audit finds it wrong",
       withExceptions = AssertionFailedError.class)
   void noQueryGetsWrongSizesOnceTheReplicasAgree() {
     try (var cluster = new GrowingCluster(1, 0)) {
-      cluster.growTo(3);
-      cluster.newestAt(0, PATIENCE);
-      StandingSizes sizes = cluster.sizes.getFirst();
-      sizes.read(
-          (table, _) -> {
-            table.add(5, -200);
-            return table;
-          });
+      StandingSizes _ = withWrongSizes(cluster);
       assertThat(cluster.newestAt(0, PATIENCE)).isEqualTo(cluster.trueSizes());
     }
+  }
+
+  private static StandingSizes withWrongSizes(GrowingCluster cluster) {
+    cluster.growTo(3);
+    cluster.newestAt(0, PATIENCE);
+    StandingSizes sizes = cluster.sizes.getFirst();
+    sizes.read(
+        (table, _) -> {
+          table.add(5, -200);
+          return table;
+        });
+    return sizes;
   }
 }
