@@ -100,6 +100,7 @@ final class VotedTables {
         int number = page;
         byte[] _ = append(format, out -> TablesFormat.writeSizes(number, sizes, out));
       }
+      doubtImpossibleErasures();
       deduced = IntStream.of(erased).anyMatch(number -> number == UNKNOWN);
       if (!completeErasures()) {
         return Optional.empty();
@@ -231,6 +232,19 @@ final class VotedTables {
     for (Erased each : votes.believed()) {
       if (each.place < erased.length && !ownErasures.isCertain(each.place)) {
         mended.numberOf(each.household).ifPresent(number -> erased[each.place] = number);
+      }
+    }
+  }
+
+  /// Copies that are damaged alike may agree on a household that has a pair, or on one twice.
+  private void doubtImpossibleErasures() {
+    var seen = new RoaringBitmap();
+    var twice =
+        RoaringBitmap.bitmapOf(IntStream.of(erased).filter(n -> !seen.checkedAdd(n)).toArray());
+    for (int place = 0; place < erased.length; place++) {
+      int number = erased[place];
+      if (!ownErasures.isCertain(place) && (twice.contains(number) || !idle.contains(number))) {
+        erased[place] = UNKNOWN;
       }
     }
   }

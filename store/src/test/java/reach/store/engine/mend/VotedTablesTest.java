@@ -91,6 +91,34 @@ class VotedTablesTest {
     assertIsMended(0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {400, 401, 4_000})
+  void soAreThoseThatEveryCopyHasOverwrittenWithOtherBytesOfItsTables(int distance)
+      throws IOException {
+    add(0, households, 0);
+    erase();
+    makeCopies();
+    overwriteEveryEndFrom(distance);
+    assertIsMended(0);
+  }
+
+  @Test
+  void overwrittenErasuresAreNotGuessedEither() throws IOException {
+    eraseSomeAndEmptyOthers();
+    makeCopies();
+    overwriteEveryEndFrom(400);
+    assertThatThrownBy(() -> mend(0)).hasMessageContaining("nothing else has");
+  }
+
+  private void overwriteEveryEndFrom(int distance) throws IOException {
+    for (ClosedCopy copy : copies) {
+      byte[] bytes = Files.readAllBytes(tablesOf(copy));
+      int at = bytes.length - 400;
+      System.arraycopy(bytes, at - distance, bytes, at, 400);
+      Files.write(tablesOf(copy), bytes);
+    }
+  }
+
   @Test
   void erasuresAreNotGuessedAmongOtherHouseholdsWithNoPair() throws IOException {
     eraseSomeAndEmptyOthers();
