@@ -77,6 +77,7 @@ public final class RestoreCommand implements Runnable {
             "The backup's rules of expiry have replaced that of %s days for %s. Set it again if it should hold.%n",
             rule.get("days"), rule.get("prefix"));
       }
+      restored.path("warnings").forEach(warning -> out.println(warning.asString()));
       out.println("Send again every change that was made after the backup, erasures above all.");
     }
   }

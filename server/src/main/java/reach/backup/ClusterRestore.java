@@ -28,6 +28,7 @@ import reach.manifest.Expiry;
 import reach.manifest.Outcome;
 import reach.manifest.Restore;
 import reach.manifest.client.ManifestClient;
+import reach.runtime.Scheduler;
 import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
 import reach.wire.FormatLevel;
@@ -42,11 +43,13 @@ final class ClusterRestore {
   /// @param pairs the backup's, less those of households that later backups list as erased, and
   ///   those that have expired
   /// @param replacedRules those of expiry that the empty cluster had, and the backup has not
+  /// @param warnings say which pairs are due, but still count for lack of room
   record Result(
       long snapshot,
       long backupSnapshot,
       long pairs,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ExpiryRule> replacedRules) {}
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ExpiryRule> replacedRules,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {}
 
   private final Coordinator.Context node;
   private final ManifestClient manifest;
@@ -80,9 +83,7 @@ final class ClusterRestore {
     backup.groups().forEach(group -> SavedStore.load(archive, group.store()));
     Set<String> erasures = later.check(job::check);
     List<ExpiryRule> replaced =
-        job.insist(deadline -> manifest.expiry(Expiry.NONE, deadline)).rules().stream()
-            .filter(rule -> !backup.expiryRules().contains(rule))
-            .toList();
+        expiry().rules().stream().filter(rule -> !backup.expiryRules().contains(rule)).toList();
     boolean raised = FormatLevel.current() >= FormatLevel.SECOND;
     if (backup.format() > Backup.FORMAT_OF_FIRST_LEVEL && !raised) {
       throw new Refusal(
@@ -128,7 +129,7 @@ final class ClusterRestore {
                 || !backup.expiryRules().isEmpty()
             ? countPairs()
             : backup.pairs();
-    return new Result(state().wholeAt(), backup.snapshot(), pairs, replaced);
+    return new Result(state().wholeAt(), backup.snapshot(), pairs, replaced, expiry().warnings());
   }
 
   private void addPairs(Restore restore, boolean erasing) {
@@ -156,10 +157,12 @@ final class ClusterRestore {
     }
     job.report("expiring the pairs that are due");
     submit(() -> new Command.RestoreExpiry(origin, backup.expiryRules()));
-    while (!job.insist(deadline -> manifest.expiry(Expiry.NONE, deadline)).sweeps().isEmpty()) {
-      job.check();
-      node.host().scheduler().pause(Timing.RETRY_PERIOD);
-    }
+    Scheduler scheduler = node.host().scheduler();
+    DueSweeps.await(this::expiry, scheduler.clock(), () -> scheduler.pause(Timing.RETRY_PERIOD));
+  }
+
+  private Expiry expiry() {
+    return job.insist(deadline -> manifest.expiry(Expiry.NONE, deadline));
   }
 
   private static int note(Set<String> erasures) {
