@@ -101,7 +101,9 @@ class CrashTest {
               throw new IOException("injected");
             }
           };
-      while (store.flushed() < model.snapshots()) {
+      // A run that is meant to forget households goes on until it has.
+      for (int more = 100;
+          store.flushed() < model.snapshots() || (compactsFully && !forgot && more-- > 0); ) {
         try {
           act(store);
         } catch (IOException e) {
@@ -155,7 +157,7 @@ class CrashTest {
             .isEqualTo(
                 store.diskBytes()
                     + image.resolve("index").toFile().length()
-                    + image.resolve("index.spare").toFile().length());
+                    + spareIn(image).toFile().length());
       }
       SafeFiles.deleteTree(image);
     } catch (IOException e) {
@@ -163,10 +165,15 @@ class CrashTest {
     }
   }
 
+  private static Path spareIn(Path image) {
+    boolean upgraded = FormatLevel.current() >= FormatLevel.SECOND;
+    return image.resolve(upgraded ? "index.spare" : "index.spare.details");
+  }
+
   /// A spare that passes its checksum must keep every promise of the index.
   private static void loseTheIndexIfItHasASpare(Path image) throws IOException {
     try {
-      byte[] spare = Files.readAllBytes(image.resolve("index.spare"));
+      byte[] spare = Files.readAllBytes(spareIn(image));
       Files.write(image.resolve(IndexFormat.FILE), Checksum.seal(Checksum.unseal(spare, "it")));
     } catch (NoSuchFileException | Refusal _) {
       // The index stays.

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.Stream;
 import reach.base.Refusal;
 import reach.store.engine.Recovery;
 import reach.store.engine.state.Folder;
@@ -24,7 +25,10 @@ final class LostIndex {
 
   /// The index's bytes, mended if they need it and that can be done.
   static byte[] read(Folder folder) throws IOException {
-    Optional<byte[]> sound = ifSound(folder.indexFile()).or(() -> ifSound(folder.spareIndexFile()));
+    Optional<byte[]> sound =
+        Stream.concat(Stream.of(folder.indexFile()), folder.spareIndexFiles().stream())
+            .flatMap(file -> ifSound(file).stream())
+            .findFirst();
     return sound.isPresent() ? sound.get() : unflipped(Recovery.readIndex(folder), folder);
   }
 

@@ -1,8 +1,10 @@
 package reach.store.engine.state;
 
 import java.nio.file.Path;
+import java.util.List;
 import reach.store.file.Disk;
 import reach.store.file.StoreFile;
+import reach.wire.FormatLevel;
 
 /// Where a store lives. It holds the index, the files that the index names, and a subfolder of hard
 /// links for each open checkpoint.
@@ -29,8 +31,17 @@ public record Folder(Path path, String identity, Environment environment, long d
     return path.resolve(IndexFormat.FILE);
   }
 
+  /// Release 0.7.0 would leave a spare stale. So while a node can go back to that, it is named like
+  /// a leftover, which 0.7.0 deletes when it opens the store.
   public Path spareIndexFile() {
-    return path.resolve(IndexFormat.FILE + ".spare");
+    return spareIndexFiles().get(FormatLevel.current() >= FormatLevel.SECOND ? 0 : 1);
+  }
+
+  /// Either may be there just after the upgrade.
+  public List<Path> spareIndexFiles() {
+    return List.of(
+        path.resolve(IndexFormat.FILE + ".spare"),
+        path.resolve(IndexFormat.FILE + ".spare.details"));
   }
 
   public StoreFile newFile(StoreFile.Kind kind) {

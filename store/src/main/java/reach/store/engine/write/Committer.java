@@ -94,7 +94,7 @@ public final class Committer {
 
   /// Writes the [SpareIndex] if no commit has, since the store was opened or [#doubtSpare].
   public void keepSpare() throws IOException {
-    if (!hasSpare && SpareIndex.isCopy()) {
+    if (!hasSpare) {
       boolean _ =
           exclusively(
               _ -> {

@@ -9,9 +9,6 @@ public final class Headroom {
   private static final long MOST_BYTES = 64L << 20;
   private static final int DISK_PARTS = 32;
 
-  /// A disk is *filling* once it has less free than this many times the headroom.
-  private static final int FILLING = 24;
-
   private final Folder folder;
 
   Headroom(Folder folder) {
@@ -35,9 +32,5 @@ public final class Headroom {
 
   public static long bytesOf(long diskBytes) {
     return Math.min(MOST_BYTES, diskBytes / DISK_PARTS);
-  }
-
-  boolean isFilling() {
-    return folder.disk().freeBytes(folder.path()) < FILLING * bytes();
   }
 }

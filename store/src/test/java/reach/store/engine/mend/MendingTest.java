@@ -24,7 +24,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.sketch.Household;
 import reach.store.PairModel;
@@ -282,9 +281,6 @@ class MendingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the older release would outdate a spare index, so there is none",
-      withExceptions = Refusal.class)
   void soDoesOneBeforeTheUpgrade() throws IOException {
     assertMendsFromACopyWithNoIndex();
   }
@@ -340,8 +336,20 @@ class MendingTest {
   }
 
   @Test
-  void noSpareIndexIsLeftForTheOlderReleaseToOutdate() {
-    assertThat(dir.resolve("index.spare")).doesNotExist();
+  void noSpareIndexIsLeftForTheOlderReleaseToOutdate() throws IOException {
+    // When that release opens a store, it deletes each file of these kinds that no index names.
+    assertThat(SimulatedDisk.filesIn(dir))
+        .filteredOn(file -> !file.endsWith(IndexFormat.FILE))
+        .allMatch(file -> file.toString().matches(".*\\.(pairs|changes|tables|details)"));
+  }
+
+  @Test
+  void theUpgradeLeavesNoStaleSpareIndex() throws IOException {
+    FormatLevel.learn(FormatLevel.SECOND);
+    expireThrough(model.snapshots());
+    assertThat(SimulatedDisk.filesIn(dir))
+        .filteredOn(file -> file.toString().contains(".spare"))
+        .containsExactly(dir.resolve("index.spare"));
   }
 
   @Test
