@@ -24,7 +24,8 @@ The first takes no fault, and the second a mend in a cluster with no whole copy,
 For the same reason, two copies with overdue pairs win once the third has expired all the reverted ones, or has merged its days on 0.8.0.
 A second look for evidence found none. A sweep sets each undated pair's day, and a renewal becomes the same record once it is merged with the pair's first. No file tells of a mend.
 `ComparisonTest.aRenewedCopyAndOneThatWasDatedAnewGiveTheSameDigests` shows that the digests are equal, before and after the older days expire. So a rule on digests that passed one of the three expected failures would pick the harmed copy in its mirror image.
-Change logs do differ, but go after a pin period, so reading them was not built.
+A third look compared the stores' own records, for a segment that was renewed in one and dated anew in the other. Their change logs differed. Once those were trimmed and the days merged, every run had the same records, and the tables the same length.
+A log goes a pin period after the harm, and 0.7.0 may have run for months since. So from then on no fix is possible. Reading logs could help only a copy that is compared within about an hour of the sweep that harmed it, and was not built.
 
 **Cost.** No copy is healed until all holders run 0.8.0. Until `reach upgrade`, `status` waits for a read of every replica with days, and up to 3 s for a peer on 0.7.0.
 

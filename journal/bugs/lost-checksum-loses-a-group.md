@@ -21,7 +21,7 @@ A bucket that had to be changed must give the same pairs as in another copy, sin
 **Options that lost.** A second list of erasures would be a new format, and help no store of 0.7.0. A draft byte for byte cannot know which later households a lost bucket listed.
 
 **Failed tries.** Random damage found a crash on a damaged bitmap of free numbers. `RoaringBitmap.bitmapOfUnordered` sorted the erasures in place, which only the tests with intact checksums showed.
-The first form sized its steps by the saved tables alone. With 3M more households in the logs, real nodes with 320 MiB ran out of heap. One in three still did after that was fixed, since `TablesDraft` had the same mistake. No test in the suite has a heap that small.
+The first form sized its steps by the saved tables alone. With 3M more households in the logs, real nodes with 320 MiB ran out of heap. One in three still did after that was fixed, since `TablesDraft` had the same mistake. `MendHeapTest` now has a heap that small.
 
 **Cost.** Two more calls, `shard.roster` and `shard.guessed-pairs`. Each try has every copy read its tables and logs once for each 30,000 households. On real nodes and shared cores, a group of 150,000 was back in 11 s, and one of 3M in minutes.
 

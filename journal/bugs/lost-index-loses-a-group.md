@@ -10,7 +10,7 @@
 
 **A wrong guess.** [An earlier note](old-pair-lost-in-both-orders.md) held that a second copy must change the commit point, or name deleted files. Deleting it first avoids both.
 
-**What is left.** Release 0.7.0 would leave the spare stale, so there is none below level 8. A power loss can take the spare, until the store is next opened.
+**What is left.** Release 0.7.0 would leave the spare stale, so there was none below level 8 until [a later fix](no-spare-index-before-the-upgrade.md). A power loss can take the spare, until the store is next opened.
 Tables that lose a frame's checksum or their list of erasures are still refused. A draft then has nothing to confirm it, and an erased household has no pairs by which a scrub could tell that it is missing. Tables that repeat both would close that, as a new format, which was not tried.
 
 **Cost.** One more small write for each commit.

@@ -54,6 +54,7 @@ class DamageTest {
         store.flush();
       }
     }
+    Stores.dropSpareIndex(dir);
     assertThat(pairFiles()).hasSizeGreaterThan(1);
   }
 

@@ -57,6 +57,7 @@ class DayFormatsTest {
       apply(store, pairs(0, A, 1, ~2).on(DAY + 5), pairs(7, A, 4).on(DAY - 1));
       store.flush();
     }
+    Stores.dropSpareIndex(dir);
   }
 
   @Test

@@ -72,10 +72,7 @@ class FormatsTest {
           new Change.Describe(prices.build()));
       store.flush();
     }
-    // Only a mend reads it.
-    Path spare = dir.resolve("index.spare.details");
-    assertThat(spare).hasSameBinaryContentAs(dir.resolve("index"));
-    Files.delete(spare);
+    Stores.dropSpareIndex(dir);
   }
 
   @Test

@@ -1,6 +1,9 @@
 package reach.store.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import reach.change.PairBatch;
@@ -53,5 +56,12 @@ public final class Stores {
       }
     }
     return batch.slices(new Sharding(1, 1))[0];
+  }
+
+  /// Only a mend reads it, so damage to it is never refused.
+  static void dropSpareIndex(Path dir) throws IOException {
+    Path spare = dir.resolve("index.spare.details");
+    assertThat(spare).hasSameBinaryContentAs(dir.resolve("index"));
+    Files.delete(spare);
   }
 }

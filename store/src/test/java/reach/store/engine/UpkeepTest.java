@@ -310,7 +310,7 @@ class UpkeepTest {
   private long pairsInFilesOf(int household) throws IOException {
     Views views = reopened();
     Index index = views.index();
-    assertThat(SimulatedDisk.filesIn(dir)).hasSize(index.files().size() + 1);
+    assertThat(SimulatedDisk.filesIn(dir)).hasSize(index.files().size() + 2);
     List<Run> rows = new ArrayList<>(index.tree(TreeName.ROWS).runs().toList());
     index.history().forEach(flushed -> rows.addAll(flushed.rows()));
     long count = 0;

@@ -24,6 +24,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.sketch.Household;
 import reach.store.PairModel;
@@ -283,6 +284,16 @@ class MendingTest {
   @Test
   void soDoesOneBeforeTheUpgrade() throws IOException {
     assertMendsFromACopyWithNoIndex();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only an index says which runs count, and no two copies have the same",
+      withExceptions = Refusal.class)
+  void aStoreThatHasLostItsIndexAndTheSpareIsMended() throws IOException {
+    Files.delete(dir.resolve(IndexFormat.FILE));
+    Files.delete(dir.resolve("index.spare.details"));
+    assertThat(mend(List.of(other), true)).isTrue();
   }
 
   private void assertMendsFromACopyWithNoIndex() throws IOException {
