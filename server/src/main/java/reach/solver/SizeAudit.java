@@ -35,6 +35,7 @@ final class SizeAudit implements Loop.Step {
   private volatile boolean confirmed;
 
   private boolean confirmedByAll;
+  private volatile boolean sawReplicasDiffer;
   private volatile boolean suspect;
   private volatile boolean rolling;
 
@@ -48,6 +49,12 @@ final class SizeAudit implements Loop.Step {
   /// No audit can pass during a roll, so until its end `status` waits for none.
   boolean isInDoubt() {
     return !confirmed && !rolling && (suspect || isBeforeUpgrade());
+  }
+
+  /// Whether an audit has found replicas different, and none with every replica has passed since.
+  /// The sizes are then likely to be wrong, and no count can mend them until every group is healed.
+  boolean sawReplicasDiffer() {
+    return sawReplicasDiffer;
   }
 
   private static boolean isBeforeUpgrade() {
@@ -81,8 +88,10 @@ final class SizeAudit implements Loop.Step {
     if (agreed.isEmpty()) {
       // While replicas still differ, a new count would be no better.
       confirmed = confirmedByAll;
+      sawReplicasDiffer = true;
     } else if (agreed.get().equals(own.totals)) {
       confirmed = true;
+      sawReplicasDiffer &= !held.hasEveryReplica();
       confirmedByAll |= held.hasEveryReplica();
     } else if (held.hasEveryReplica() || !(isBeforeUpgrade() && hasOldNodes.getAsBoolean())) {
       // A replica on 0.7.0 gives no totals, but could give the new count.

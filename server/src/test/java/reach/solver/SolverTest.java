@@ -44,14 +44,18 @@ import reach.names.FixedNames;
 import reach.plan.Ask;
 import reach.plan.Names;
 import reach.question.GroupCall;
+import reach.question.GroupTotals;
 import reach.question.Question;
 import reach.question.Request;
 import reach.question.Segments;
+import reach.question.Step;
+import reach.question.Tally;
 import reach.rpc.LocalNetwork;
 import reach.rpc.Refusals;
 import reach.runtime.Hedgers;
 import reach.runtime.Signal;
 import reach.runtime.SystemDisk;
+import reach.runtime.Versioned;
 import reach.sketch.Arc;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
@@ -79,6 +83,7 @@ class SolverTest {
   private volatile List<ManifestReader.ActiveSpec> specs =
       List.of(new ManifestReader.ActiveSpec(1, 0, SketchSpec.DEFAULT));
   private volatile long snapshot;
+  private volatile boolean copiesDiffer;
   private volatile long horizon;
   private List<Member> gateways = List.of();
   private Path dir;
@@ -116,12 +121,14 @@ class SolverTest {
     for (Member node : NODES) {
       Routes routes = routesOf(node.name(), node.rpc());
       routes.transport.serve(GroupCall.METHOD, this::serve);
+      routes.transport.serve(GroupTotals.METHOD, (_, _) -> totalsOf(node));
       Hub.serve(routes);
       var replicas =
           new FakeReplicas(
               (group, after, maxBytes) ->
                   stores.get(group).steps(after, maxBytes).stream()
                       .takeWhile(step -> step.snapshot() <= snapshot)
+                      .map(step -> copiesDiffer ? new Step(step.snapshot(), Tally.EMPTY) : step)
                       .toList(),
               applied);
       servers.add(StepServer.start(routes.stream(), replicas));
@@ -167,6 +174,22 @@ class SolverTest {
 
     new Rehearsal(solver).run();
     assertThat(solver.plansAsked()).isOne();
+  }
+
+  @Test
+  void smallPoolsAreCountedAfreshOnceCopiesHaveBeenSeenToDiffer() {
+    commit();
+    solver.search("", 1);
+    // The steps come from a copy that lacks the new pairs.
+    copiesDiffer = true;
+    commit();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> solver.search("", 1).segments().getFirst().size() == 600);
+
+    copiesDiffer = false;
+    assertThat(solver.search("s/", 5).segments()).hasSize(2);
+    assertThat(solver.plan(plan(1).request()).segments().getFirst().size()).isEqualTo(600);
   }
 
   @Test
@@ -641,6 +664,13 @@ class SolverTest {
     return call.group() == 1
         ? shardOne.apply(call.group(), call.request())
         : honestly(call.group(), call.request());
+  }
+
+  private byte[] totalsOf(Member node) {
+    if (!copiesDiffer) {
+      throw new Refusal(Reason.UNAVAILABLE, "no audit can end");
+    }
+    return Versioned.write(new GroupTotals(NODES.indexOf(node), 0));
   }
 
   private byte[] honestly(int group, byte[] request) {
