@@ -61,7 +61,18 @@ The first form doubled a draft's columns without end while drafts failed. Where 
 
 Pursuing every vast crowd raised the pairs of flat data in `WorkTest` by half, so past 45M pairs the mean segment must be like the largest.
 
-**Cost.** Crowds that had no trial now pay for a pursuit, which can double a plan's CPU. The run with 80 planners and 2M changes a second was not repeated.
+**Cost.** Crowds that had no trial now pay for a pursuit, which can double a plan's CPU.
+
+These are single runs of 45 s on [the catalogs of like segments](like-segments-outlast-the-30-seconds.md), with 80 planners who do not retry and 1.6M to 2M changes a second, on 24 nodes and 32 cores, seed 9871.
+
+| catalog | race (`bc2dfbe3`): refused | median, s | longest, s | pursuit (`8bcdb93c`): refused | median, s | longest, s |
+|---|---|---|---|---|---|---|
+| 300,000 of 130 among 400,000 | 3 of 753 | 3.1 | 30 | 0 of 961 | 3.0 | 20 |
+| A | 1 of 336 | 11.8 | 30 | 3 of 326 | 13.0 | 30 |
+| A even | 19 of 273 | 15.5 | 30 | 27 of 287 | 13.4 | 30 |
+| B | 1 of 300 | 14.6 | 30 | 6 of 308 | 11.9 | 30 |
+
+Other tenants took up to two cores. The answered plans' mean of scanned pairs moved by 2M at most. So the pursuit ends the refusals that the race caused. The other three had more refusals with it, which one run each cannot tell from chance.
 
 **Tests.** `VastCrowdTest.crowdWithNoFamilyIsScannedLessThanTwice` and `familyIsFoundWhereATrialIsTooDear` had been expected to fail. The second passes by the sign.
 `HardCatalogTest.familyInACrowdTooDearForARaceIsFoundByAPursuit` has few large segments, and `RaceTest.soDoesAPursuit` compares the picks with exact greedy's.

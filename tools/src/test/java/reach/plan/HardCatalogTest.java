@@ -209,6 +209,39 @@ class HardCatalogTest {
     }
   }
 
+  @Test
+  void norDoesALargeIncludedSegmentCancelThePursuit() throws IOException {
+    addHiddenFamily(/* graded= */ 30);
+    data.add("state", IntStream.range(0, 60_000).toArray()).add("large", data.fresh(100_000));
+    PlanRequest request =
+        HardCatalog.from(61).barring("m/decoy/").including("large").allOf("state").request();
+
+    expectAProofFromAPursuit(request, 16_000_000);
+  }
+
+  /// The first pick's rows hold 1M pairs.
+  @Test
+  void norDoHouseholdsThatAreInEveryCandidate() throws IOException {
+    int[] homes = HardCatalog.addUnrelated(data, 60_000, 10_000, 500);
+    HardCatalog.addFamily(data, homes, 500, 30, 60);
+    data.addToEach(data.fresh(100));
+
+    expectAProofFromAPursuit(HardCatalog.from(60).request(), 900_000);
+  }
+
+  private void expectAProofFromAPursuit(PlanRequest request, int heldPairs) throws IOException {
+    var budgets =
+        new Budgets(
+            20_000, 133, 1_024, 600_000, heldPairs, 1_800_000, 300_000, 30_000, 200_000, 4_000_000);
+    try (Lab lab = new Lab(data.source(), dir)) {
+      for (int seed = 0; seed < 3; seed++) {
+        Lab.Score score = lab.score(request, lab.plan(request, Ask.seeded(seed), budgets));
+        expectThePromise(score, request, seed);
+        assertThat(score.answer().proved()).isTrue();
+      }
+    }
+  }
+
   private static PlanRequest withoutDecoys() {
     return HardCatalog.from(60).barring("m/decoy/").noneOf("bought").request();
   }

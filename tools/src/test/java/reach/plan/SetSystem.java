@@ -33,6 +33,11 @@ public final class SetSystem {
     return this;
   }
 
+  /// Puts the households into every segment so far.
+  public void addToEach(int[] households) {
+    Map.copyOf(segments).forEach((name, own) -> add(name, own, households));
+  }
+
   /// About `count` of the households, drawn at random.
   public static int[] some(int[] households, int count, RandomGenerator random) {
     return count == 0

@@ -50,14 +50,15 @@ final class Ledger {
     gains = new int[segments.length];
     places = new DenseRanks(segments);
     Audience open = problem.audience().without(problem.include());
+    double pairs = costToOpen(problem, degree);
     if (!startsFromSizes(problem)) {
-      add(1, some -> count(open, some, degree));
+      add(1, some -> count(open, some, pairs));
       return;
     }
     add(1, some -> pool.isHuge() ? context.source.sizes(some).get() : context.sizes(some));
     if (!open.isEveryone()) {
       Audience closed = Audience.EVERYONE.within(SegmentLists.join(open.noneOf()));
-      add(-1, some -> count(closed, some, degree));
+      add(-1, some -> count(closed, some, pairs));
     }
   }
 
@@ -78,12 +79,15 @@ final class Ledger {
     return rows * (Race.ROW_COST + degree) + CANDIDATE_COST * (double) problem.pool().count();
   }
 
-  private long[] count(Audience audience, int[] some, double degree) {
+  /// @param pairs a guess at what the audience's rows cost
+  private long[] count(Audience audience, int[] some, double pairs) {
     var question = new Question.Shares(audience, new int[0], some, context.circle);
-    return Race.ask(context, question, costToOpen(problem, degree), /* background= */ false);
+    return Race.ask(context, question, pairs, /* background= */ false);
   }
 
-  private void add(int sign, Function<int[], long[]> countsOf) {
+  /// Returns the sum of the counts.
+  private long add(int sign, Function<int[], long[]> countsOf) {
+    long sum = 0;
     int page = Math.min(Question.Shares.MAX_LABELS, context.budgets.pageWeight());
     for (int from = 0; from < segments.length; from += page) {
       long[] counts =
@@ -92,8 +96,10 @@ final class Ledger {
       for (int i = 0; i < counts.length; i++) {
         // A size may wrap around, but what is left of it in a pursuit is far under an `int`.
         gains[from + i] += sign * (int) counts[i];
+        sum += counts[i];
       }
     }
+    return sum;
   }
 
   /// The best `count` of those that add anyone, in greedy's order.
@@ -140,5 +146,12 @@ final class Ledger {
       gains[entries[i]]--;
     }
     rows.clear();
+  }
+
+  /// The same for households whose rows are too long to fetch, so the shards count them.
+  ///
+  /// @return the pairs in those rows
+  long cover(Audience households) {
+    return add(-1, some -> count(households, some, (double) context.budgets.trialPairs()));
   }
 }

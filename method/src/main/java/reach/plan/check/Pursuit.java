@@ -106,7 +106,10 @@ final class Pursuit {
         return Optional.empty();
       }
       List<Entry> draft = draft(best, Math.min(left, ahead));
-      int settled = rowsOf(draft, filter).map(rows -> settle(ledger, draft, rows)).orElse(0);
+      int settled =
+          rowsOf(draft, filter)
+              .map(rows -> settle(ledger, draft, rows))
+              .orElseGet(() -> settleOnShards(ledger, best.getFirst()));
       if (settled == 0) {
         return Optional.empty();
       }
@@ -191,6 +194,15 @@ final class Pursuit {
     }
     context.memory.hold(Memory.Use.SCREEN, 0);
     return step;
+  }
+
+  /// Takes one step without its rows, in place of a draft whose rows did not fit.
+  private int settleOnShards(Ledger ledger, Entry next) {
+    context.memory.hold(Memory.Use.SCREEN, 0);
+    spent += context.budgets.heldPairs() + Race.costOfTarget(context);
+    spent += (double) ledger.cover(open().within(new int[] {next.segment()}));
+    taken.add(next);
+    return 1;
   }
 
   private Audience open() {

@@ -85,7 +85,7 @@ public final class Trial {
   /// by Chernoff's bound. A plan that misses most of a family has often taken its first members.
   private boolean showsFamily(Outcome counted) {
     int first = problem.include().length;
-    int[] own = SegmentLists.without(counted.picks(), problem.include());
+    int[] own = ownPicks(counted);
     Audience open = problem.audience().without(problem.include());
     long[] lengths = context.source.lengths(open, own, context.circle).get();
     long[] gains = counted.counts().gains();
@@ -107,10 +107,14 @@ public final class Trial {
     return Proof.of(context, plan.picks(), plan.counts()).proved();
   }
 
-  /// Whether the pool's mean segment is like both the picks and its largest.
+  /// Whether the pool's mean segment is like both the plan's own picks and its largest.
   private boolean isCrowd(Outcome plan) {
-    return isMeanLike(plan.picks())
+    return isMeanLike(ownPicks(plan))
         && isMeanLike(SegmentLists.first(pool.largest(), problem.slots()));
+  }
+
+  private int[] ownPicks(Outcome plan) {
+    return SegmentLists.without(plan.picks(), problem.include());
   }
 
   private boolean isMeanLike(int[] segments) {
@@ -121,7 +125,7 @@ public final class Trial {
   /// segments may lower the mean, so it is enough that half as many are like the pool's largest.
   private boolean isVastCrowd(Outcome plan) {
     double many = context.budgets.cheapPairs() / PAIRS_PER_SEGMENT;
-    int[] own = SegmentLists.without(plan.picks(), problem.include());
+    int[] own = ownPicks(plan);
     int[] largest = SegmentLists.first(pool.largest(), problem.slots());
     double like = Math.max(meanSize(own), meanSize(largest)) / 2;
     return (double) pool.count() >= many
