@@ -306,6 +306,12 @@ class LateCopiesTest extends WithGateway {
   }
 
   @Test
+  void aFencedUndrainThatFindsNoNodeIsNotOvertakenByItsOwnBar() {
+    assertThat(problem(server.send(fenced(keyed("DELETE", "/v1/nodes/n9/drain", ""))), 404))
+        .contains("no node named n9");
+  }
+
+  @Test
   void aRevokedTokenIsNotShownOrMadeAgain() {
     HttpRequest.Builder issue = keyed("POST", "/v1/tokens", TOKEN);
     json(server.send(issue), 201);

@@ -232,6 +232,8 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
       // A held request could still drain it, once it has joined.
       manifest.submit(new Command.BarSettings(), deadline);
       mark(UNMARKED, deadline);
+      manifest.head(deadline);
+      var _ = ViewChanges.known(manifest.layout(), node);
     }
     manifest.retrying(
         deadline,

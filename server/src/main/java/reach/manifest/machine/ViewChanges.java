@@ -126,7 +126,7 @@ public final class ViewChanges {
         Reason.CONFLICT, node + " is not drained; run `reach drain` first, and let it finish");
   }
 
-  static Member known(Layout layout, String node) {
+  public static Member known(Layout layout, String node) {
     return layout
         .member(node)
         .orElseThrow(() -> new Refusal(Reason.NOT_FOUND, "there is no node named " + node));
