@@ -11,8 +11,11 @@ groups:
           summary: No node hears from the catalog's leader, so every request is refused.
 
       # Every node is down or out of reach, or the scrape does not have the metrics token.
+      # The alert itself shows that the job is a cluster's once the last figures are a day old.
       - alert: ReachClusterUnreadable
-        expr: max by (job) (up) == 0 and on (job) last_over_time(reach_version[1d])
+        expr: >
+          max by (job) (up) == 0
+          and on (job) (last_over_time(reach_version[1d]) or ALERTS{alertname="ReachClusterUnreadable"})
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -80,7 +83,7 @@ groups:
           summary: Pairs that are due to expire have waited for 12 hours, or a gateway's clock is ahead.
 
       - alert: ReachNodeDown
-        expr: up == 0 and on (job) last_over_time(reach_version[1d])
+        expr: up == 0 and on (job) (last_over_time(reach_version[1d]) or ALERTS{alertname="ReachNodeDown"})
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -139,6 +139,20 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
         eval_time: 12m
         exp_samples: [{labels: '{alertname="ReachClusterUnreadable"}', value: 1}]
+  - name: no node's metrics can be read for over a day
+    interval: 5m
+    input_series:
+      - {series: 'reach_version{job="r", instance="a"}', values: '1+0x1'}
+      - {series: 'up{job="r", instance="a"}', values: '1+0x1 0+0x310 1+0x5'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25h
+        exp_samples:
+          - {labels: '{alertname="ReachClusterUnreadable"}', value: 1}
+          - {labels: '{alertname="ReachNodeDown"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 26h10m
+        exp_samples: []
   - name: a certificate nears its end
     interval: 30s
     input_series:
