@@ -191,7 +191,7 @@ public final class ConfigureCommand implements Callable<Integer> {
     for (Member member : existing) {
       require(
           !member.has(Role.CATALOG) || listed.contains(member.name()),
-          "%s is a voter, so its line cannot be renamed or removed; put it back. To replace its machine, point %s at the new one and start its folder there with an empty data/. To move its vote, add a line for the new machine, and run `reach voter replace`, `drain` and `forget`"
+          "%s is a voter, so its line cannot be renamed or removed; put it back. To replace its machine, point %s at the new one and start its folder there with an empty data/. To move its vote, add a line for the new machine, and run `reach voter replace`, `drain` and `forget`. An added node that has never joined needs only `forget`"
               .formatted(member.name(), member.host()));
     }
   }

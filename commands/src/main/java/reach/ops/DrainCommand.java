@@ -61,7 +61,11 @@ public final class DrainCommand implements Callable<Integer> {
 
   private boolean isDrained(ClusterStatus status) {
     ClusterStatus.Node node =
-        status.nodes().stream().filter(each -> each.name().equals(name)).findAny().orElseThrow();
+        status.nodes().stream().filter(each -> each.name().equals(name)).findAny().orElse(null);
+    if (node == null) {
+      // It has been forgotten since, which only a drained node can be.
+      return true;
+    }
     if (!node.draining()) {
       throw new Refusal(Reason.CONFLICT, "the drain of " + name + " has been undone");
     }

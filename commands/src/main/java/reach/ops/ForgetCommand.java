@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.cli.ConnectionOptions;
 import reach.client.ReachClient;
 import reach.cluster.Member;
@@ -22,7 +25,8 @@ import reach.ops.deploy.PodFolder;
     name = "forget",
     description = {
       "Drops a drained node that has no vote from the cluster, for good.",
-      "With --dir it also leaves cluster.json, and on one machine it is stopped."
+      "With --dir it also leaves cluster.json, and on one machine it is stopped.",
+      "An added node that has never joined needs --dir, and no drain."
     })
 public final class ForgetCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -33,16 +37,39 @@ public final class ForgetCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    ClusterFolder folder = ownFolder();
+    String result = "is forgotten";
     try (ReachClient client = connection.open()) {
-      client.forget(name);
+      try {
+        client.forget(name);
+      } catch (Refusal refusal) {
+        if (refusal.reason() != Reason.NOT_FOUND
+            || folder == null
+            || !hasNotJoined(folder, client)) {
+          throw refusal;
+        }
+        result = "has not joined, and is now off cluster.json. Do not start its folder";
+      }
     }
-    Path dir = connection.dir();
-    // A pod's Secret is only a read-only copy.
-    if (dir != null && ClusterFolder.holdsCluster(dir) && !new PodFolder(dir).exists()) {
-      dropFrom(ClusterFolder.existing(dir));
+    if (folder != null) {
+      dropFrom(folder);
     }
-    spec.commandLine().getOut().printf("%s is forgotten.%n", name);
+    spec.commandLine().getOut().printf("%s %s.%n", name, result);
     return 0;
+  }
+
+  /// A pod's Secret is only a read-only copy.
+  private @Nullable ClusterFolder ownFolder() throws IOException {
+    Path dir = connection.dir();
+    return dir != null && ClusterFolder.holdsCluster(dir) && !new PodFolder(dir).exists()
+        ? ClusterFolder.existing(dir)
+        : null;
+  }
+
+  /// Whether only the folder has the node. A 404 does not show that, since a proxy may send one.
+  private boolean hasNotJoined(ClusterFolder folder, ReachClient client) throws IOException {
+    return folder.blueprint().added().stream().anyMatch(member -> member.name().equals(name))
+        && StatusCommand.fetch(client).nodes().stream().noneMatch(node -> node.name().equals(name));
   }
 
   private void dropFrom(ClusterFolder folder) throws IOException, InterruptedException {

@@ -54,6 +54,16 @@ class PodFolderTest {
   }
 
   @Test
+  void editedOptionsOutlastTheNextConfigure() throws IOException {
+    configure(FIRST, "--kubernetes").succeeded();
+    Path options = Files.writeString(temp.resolve("prod/pods/all.options"), "-Xmx6g\n");
+
+    configure(FIRST, "--reissue-days", "365").succeeded();
+
+    assertThat(options).hasContent("-Xmx6g");
+  }
+
+  @Test
   void checkReadsAPodsVolumes() throws IOException {
     configure(FIRST + "store-0.nodes.ads.svc log,shard\n", "--kubernetes").succeeded();
     Files.createDirectory(temp.resolve("data"));

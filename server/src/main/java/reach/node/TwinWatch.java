@@ -3,8 +3,10 @@ package reach.node;
 import java.io.IOError;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
 import reach.base.Checks;
 import reach.base.Deadline;
 import reach.base.Refusal;
@@ -16,7 +18,7 @@ import reach.runtime.Versioned;
 
 /// Stops a process whose address leads to another of its name, as when a node's folder runs on two
 /// machines. It would vote and count its copies in that one's name. A node's calls to itself never
-/// leave it, so it has the next few founders in turn call it.
+/// leave it, so it has a few others in turn call it: the next founders, while they answer.
 final class TwinWatch implements Loop.Step {
   private static final String IDENTIFY = "node.identify";
   private static final String CALL_BACK = "node.call-back";
@@ -26,8 +28,10 @@ final class TwinWatch implements Loop.Step {
 
   private final Host host;
   private final Runner own;
-  private final List<Member> asked;
-  private int turn;
+  private final Set<String> known = new HashSet<>();
+
+  /// The first is asked next. One that answers stays among the first few, and another goes last.
+  private final List<Member> line = new ArrayList<>();
 
   /// @param host with the transport that reaches every node, whatever its incarnation
   TwinWatch(Host host) {
@@ -36,21 +40,23 @@ final class TwinWatch implements Loop.Step {
     Member self = host.config().self();
     List<Member> founders = host.config().founders();
     int after = founders.indexOf(self) + 1;
-    asked =
-        Stream.concat(founders.stream().skip(after), founders.stream().limit(after))
-            .filter(node -> !node.equals(self))
-            .limit(ASKED)
-            .toList();
+    known.add(self.name());
+    learn(founders.subList(after, founders.size()));
+    learn(founders);
+    learn(host.config().added());
     host.transport().serve(IDENTIFY, (_, _) -> Versioned.write(own));
     host.serve(CALL_BACK, Member.class, node -> ask(node, IDENTIFY, Timing.BRIEF_TIMEOUT));
   }
 
   @Override
   public Duration run() {
-    if (asked.isEmpty()) {
+    // Every node that this one's folder names may have been retired since.
+    learn(host.voters().all());
+    if (line.isEmpty()) {
       return Timing.IDLE_PERIOD;
     }
-    Member peer = asked.get(Math.floorMod(turn++, asked.size()));
+    Member peer = line.removeFirst();
+    line.add(peer);
     try {
       if (!ask(peer, CALL_BACK, Timing.ATTEMPT_TIMEOUT).equals(own)) {
         throw Checks.fatal(
@@ -59,9 +65,19 @@ final class TwinWatch implements Loop.Step {
                     "%s already runs at %s, where %s has reached it. Run each node's folder on one machine only"
                         .formatted(host.name(), host.config().self().http(), peer.name()))));
       }
+      line.removeLast();
+      line.add(Math.min(ASKED - 1, line.size()), peer);
       return Timing.IDLE_PERIOD;
     } catch (Refusal _) {
       return Timing.CHECK_PERIOD;
+    }
+  }
+
+  private void learn(List<Member> nodes) {
+    for (Member node : nodes) {
+      if (known.add(node.name())) {
+        line.add(node);
+      }
     }
   }
 

@@ -25,7 +25,7 @@ public final class ListWarnings {
         listed.add(member);
       } else {
         warnings.add(
-            "%s has left the list, which does not remove it from the cluster; run `reach drain %1$s` unless that is done"
+            "%s has left the list, which does not remove it from the cluster; run `reach drain %1$s` unless that is done, or `forget` if it never joined"
                 .formatted(member.name()));
       }
     }

@@ -81,7 +81,8 @@ public record PodFolder(Path dir) {
     return Files.exists(dir.resolve(BLUEPRINT)) && Files.exists(dir.resolve("node.pem"));
   }
 
-  /// Writes it anew from the folder of its cluster.
+  /// Writes it anew from the folder of its cluster, but for options that are there already, since
+  /// the operator may have edited them.
   public void write(Path cluster, Blueprint blueprint, Duration certificateLifetime)
       throws IOException {
     List<String> hosts =
@@ -95,7 +96,10 @@ public record PodFolder(Path dir) {
         .members()
         .forEach(member -> options.put(Pod.of(member).set, JvmOptions.ofPod(member, blueprint)));
     for (var set : options.entrySet()) {
-      OwnFiles.write(dir.resolve(set.getKey() + ".options"), set.getValue());
+      Path file = dir.resolve(set.getKey() + ".options");
+      if (!Files.exists(file)) {
+        OwnFiles.write(file, set.getValue());
+      }
     }
   }
 

@@ -323,9 +323,10 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
       throw new Refusal(
           Reason.CONFLICT, node + " is a deputy, and must keep running although it is drained");
     }
+    ClusterStatus status = status(deadline);
+    ViewChanges.requireAnotherLiveGateway(status, node);
     // Only its reports show whether it has the last copy of a group that has moved on.
-    if (status(deadline).nodes().stream()
-        .anyMatch(each -> each.name().equals(node) && !each.drained())) {
+    if (status.nodes().stream().anyMatch(each -> each.name().equals(node) && !each.drained())) {
       throw ViewChanges.notDrained(node);
     }
     submitAndMark(new Command.Forget(node), deadline);

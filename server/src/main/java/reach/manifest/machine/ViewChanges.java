@@ -12,6 +12,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
 import reach.manifest.Layout;
 import reach.manifest.Token;
@@ -118,6 +119,17 @@ public final class ViewChanges {
     var gateways = layout.members().stream().filter(each -> each.has(Role.GATEWAY));
     if (gateways.map(Member::name).toList().equals(List.of(node))) {
       throw new Refusal(Reason.CONFLICT, node + " is the last gateway; add another first");
+    }
+  }
+
+  /// Refuses to forget the only gateway that runs, since the others may be retired. As with
+  /// [#requireLiveSuccessors], the sender checks this.
+  public static void requireAnotherLiveGateway(ClusterStatus status, String node) {
+    var live =
+        status.nodes().stream().filter(each -> each.alive() && each.roles().contains(Role.GATEWAY));
+    if (live.map(ClusterStatus.Node::name).toList().equals(List.of(node))) {
+      throw new Refusal(
+          Reason.CONFLICT, node + " is the last gateway that runs; start or add another first");
     }
   }
 

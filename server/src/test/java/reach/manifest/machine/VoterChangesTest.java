@@ -14,6 +14,7 @@ import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.cluster.VoterSet;
+import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.manifest.Outcome;
@@ -115,6 +116,34 @@ class VoterChangesTest {
 
     assertThat(apply(new Command.Forget("g0")).refused()).isNull();
     assertThat(apply(new Command.Forget("g1")).detail()).contains("is the last gateway");
+  }
+
+  @Test
+  void norIsTheLastOneThatRuns() {
+    var status =
+        new ClusterStatus(
+            true,
+            "n0",
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(drainedGateway("g0", false), drainedGateway("g1", true)),
+            null,
+            List.of(),
+            null);
+
+    ViewChanges.requireAnotherLiveGateway(status, "g0");
+    assertThatThrownBy(() -> ViewChanges.requireAnotherLiveGateway(status, "g1"))
+        .hasMessageContaining("is the last gateway that runs");
+  }
+
+  private static ClusterStatus.Node drainedGateway(String name, boolean alive) {
+    return new ClusterStatus.Node(
+        name, List.of(Role.GATEWAY), name, alive, 1, alive, 0, true, true, 0, 0, null, null, null);
   }
 
   @Test

@@ -1,0 +1,15 @@
+# A line whose node never joined could not be taken back
+
+**Found by** an independent test of the catalog. 0.7.0 has it too.
+
+**How it showed.** A line was added with a wrong port, so its node never started. `drain` and `forget` got 404, and it stayed in `cluster.json` and among Prometheus's targets.
+With the role `catalog`, `configure` also refused to drop the line.
+
+**Cause.** `forget` dropped a node from the folder only after the cluster had forgotten it.
+
+**Fix.** After a 404, `forget --dir` drops a node that the folder has as added and `status` does not list. The second check is for a 404 from a proxy.
+
+**Not chosen.** The catalog could forget names that it never had. That would also keep the node from joining later, but every mistyped `forget` would then succeed.
+So a folder that is started after all joins, and is missing from `cluster.json`. The command says not to start it.
+
+**Test.** `RetireTest`.
