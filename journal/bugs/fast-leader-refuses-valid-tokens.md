@@ -17,6 +17,6 @@ On real nodes, with the leader's clock moved through a preloaded library, three 
 
 **Limits.** A lone voter, and one that has had no reading since it started, go by their own clocks. A machine whose monotonic clock stood still is behind until its next readings. Each gateway still judges by its own clock.
 
-**Cost.** From level 8 on, five voters make 40 small calls a second in all. Nothing that is stored changes.
+**Cost.** Five voters make 40 small calls a second in all. Nothing that is stored changes.
 
 **Tests.** `VotersClockTest`, and `BearerTest.theVotersTimeEndsATokenAndNotThatOfTheLeadersMachine`.

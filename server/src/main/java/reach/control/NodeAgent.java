@@ -91,7 +91,7 @@ public final class NodeAgent implements AutoCloseable {
         Heartbeat.Totals::lag);
     agent.export(
         "reach.cluster.adds.refused",
-        "1 while the shard nodes are full, a batch could not be served, or a restore is unfinished",
+        "1 while the shard nodes are full, too few log nodes run, a batch could not be served, or a restore is unfinished",
         _ -> agent.addsAreRefused() ? 1 : 0);
     return agent;
   }
@@ -105,6 +105,7 @@ public final class NodeAgent implements AutoCloseable {
   private boolean addsAreRefused() {
     Restore restore = manifest.layout().view().restore();
     return manifest.full().isPresent()
+        || manifest.lacksLogNodes()
         || manifest.unservable().isPresent()
         || (restore != null && !restore.whole());
   }

@@ -13,7 +13,6 @@ import reach.cluster.Member;
 import reach.runtime.Host;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
-import reach.wire.FormatLevel;
 
 /// The time of day by the middle one of the voters' clocks, so that one wrong clock does not move
 /// it. The others' last readings run on by this node's monotonic clock, so telling the time never
@@ -41,8 +40,11 @@ final class VotersClock implements InstantSource {
   }
 
   /// Asks the other voters, without waiting for them. Returns how long to pause.
+  ///
+  /// It asks at every format level, so that the readings are there when tokens begin to go by them.
+  /// Release 0.7.0 just refuses the call.
   Duration poll() {
-    if (FormatLevel.current() >= FormatLevel.SECOND && host.voters().includesSelf()) {
+    if (host.voters().includesSelf()) {
       others().forEach(this::ask);
     }
     return Timing.UPKEEP_PERIOD;

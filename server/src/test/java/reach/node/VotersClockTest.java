@@ -20,7 +20,6 @@ import reach.runtime.Host;
 import reach.runtime.SystemScheduler;
 import reach.runtime.Timing;
 import reach.sketch.Sharding;
-import reach.wire.FormatLevel;
 
 class VotersClockTest {
   @Test
@@ -48,7 +47,6 @@ class VotersClockTest {
 
   /// Of the first of three voters. Those without a clock are down.
   private static void assertTellsTheTime(int... hoursAhead) {
-    FormatLevel.learn(FormatLevel.SECOND);
     VotersClock clock = start(hoursAhead);
     var scheduler = new SystemScheduler();
     Deadline deadline = scheduler.after(Timing.LONG_TIMEOUT);

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.sim.ScenarioTest.files;
 import static reach.sim.ScenarioTest.play;
 
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import reach.base.Refusal;
 import reach.manifest.Block;
@@ -153,6 +157,26 @@ class MembershipTest {
               .hasMessageContainingAll("fewer than 3 live log nodes", "n3");
           assertThat(cluster.onGateway(cluster.clients::ingest)).isPositive();
           cluster.node("n3").start();
+        });
+  }
+
+  @Test
+  void theMetricsSayThatAddsAreRefusedWhileTooFewLogNodesRun() {
+    play(
+        new Shape(8, 3, 5, 3, 1, 1, 8),
+        cluster -> {
+          var meters = new SimpleMeterRegistry();
+          ((CompositeMeterRegistry) cluster.node("n0").host.meters()).add(meters);
+          Gauge refused = meters.get("reach.cluster.adds.refused").gauge();
+          cluster.node("n3").kill();
+          cluster.node("n4").kill();
+          cluster.passSeconds(5);
+          assertThat(refused.value()).isZero();
+
+          cluster.node("n2").kill();
+          cluster.await("the metric to rise", () -> refused.value() == 1);
+          Stream.of("n2", "n3", "n4").map(cluster::node).forEach(SimNode::start);
+          cluster.await("the metric to fall", () -> refused.value() == 0);
         });
   }
 

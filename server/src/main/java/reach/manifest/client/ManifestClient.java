@@ -674,6 +674,14 @@ public final class ManifestClient implements ManifestReader {
     return logs.stream().sorted(Comparator.comparing(log -> silent.contains(log.name()))).toList();
   }
 
+  /// Whether too few log nodes answer the leader for a block to be stored.
+  public boolean lacksLogNodes() {
+    Layout known = layout();
+    List<String> silent = bulletin.silentLogs();
+    return known.ring(Role.LOG).stream().filter(log -> !silent.contains(log.name())).count()
+        < known.copies(Role.LOG);
+  }
+
   Scheduler scheduler() {
     return scheduler;
   }
