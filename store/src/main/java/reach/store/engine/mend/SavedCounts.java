@@ -45,6 +45,24 @@ final class SavedCounts {
         noteNumbersIn(index.tree(load));
       }
     }
+    // The removals are undone first, since a size cannot be negative even for a while.
+    undoLater(index, -1);
+    undoLater(index, 1);
+    var format = new LogFormat();
+    for (Generation kept : index.generations()) {
+      LeftTables.forEachFrame(
+          kept.log().file(),
+          kept.logBytes(),
+          frame -> {
+            if (frame.isSound()) {
+              format.read(frame.content()).forEach(this::noteUse);
+            }
+          });
+    }
+  }
+
+  /// Takes back the changes of one sign that the runs have, and the saved tables do not.
+  private void undoLater(Index index, int sign) throws IOException {
     var format = new LogFormat();
     for (Generation later : index.afterTables()) {
       later
@@ -56,20 +74,11 @@ final class SavedCounts {
                     .forEach(numberedLater::add);
                 if (later.number() <= index.flushedGeneration()) {
                   Arrays.stream(Delta.of(snapshot, format.read(content)).lists())
-                      .forEach(change -> count(change, -Records.sign(change)));
+                      .filter(change -> Records.sign(change) == sign)
+                      .forEach(change -> count(change, -sign));
                 }
                 return true;
               });
-    }
-    for (Generation kept : index.generations()) {
-      LeftTables.forEachFrame(
-          kept.log().file(),
-          kept.logBytes(),
-          frame -> {
-            if (frame.isSound()) {
-              format.read(frame.content()).forEach(this::noteUse);
-            }
-          });
     }
   }
 
@@ -105,7 +114,8 @@ final class SavedCounts {
   }
 
   private void count(long pair, int change) {
-    sizes.add(Records.major(pair), change);
+    // Damaged runs may lack the pair.
+    sizes.add(Records.major(pair), change > 0 || sizes.of(Records.major(pair)) > 0 ? change : 0);
     used.add(Records.minor(pair));
     addDegree(Records.minor(pair), change);
   }

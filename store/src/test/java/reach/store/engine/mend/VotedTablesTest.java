@@ -129,6 +129,29 @@ class VotedTablesTest {
     assertThatThrownBy(() -> mend(0)).hasMessageContaining("nothing else has");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aSegmentHasComeAndGoneSinceTheTablesWereSaved(int damagedBytes) throws IOException {
+    add(0, households, 0);
+    var first = new ClosedCopy(copy(log.size()).dir(), new Limits(64, 1 << 20, 0, 1 << 30, 64));
+    add(0, 100, 50);
+    log.add(SliceFormat.write(new Change.Delete(IntStream.range(50, 60).toArray())));
+    add(0, households, 70);
+    try (LsmStore store = first.open(3)) {
+      for (byte[] slice : log.subList(1, log.size())) {
+        store.apply(List.of(slice));
+        store.flush();
+      }
+    }
+    assertThat(first.index().flushedGeneration())
+        .isGreaterThan(first.index().tablesGeneration() + 1);
+    copies = List.of(first, first.twin(), first.twin());
+    for (ClosedCopy copy : copies) {
+      damage(copy, -damagedBytes, damagedBytes, old -> damagedBytes == 1 ? old ^ 4 : 0);
+    }
+    assertIsMended(0);
+  }
+
   @Test
   void copiesThatAreDamagedAlikeDoNotConfirmEachOther() throws IOException {
     add(0, households, 0);
