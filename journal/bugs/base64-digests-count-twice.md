@@ -16,7 +16,7 @@ The third read the settings every 30 s, and missed for that long. Each batch of 
 
 The refusal also told a team whether another had a hashed address, as an independent test showed. For a while a token with prefixes asked the shards nothing, and so its own digests counted twice. It now asks `Question.Held`, which carries the team's segments. The shards read the row of each twin that any team has, so only the time taken depends on the others.
 
-It also refused a replacement that changed the encoding. A load's own prefix is now left out of the question. So are the segments that the load has named so far. It is still refused if a household's other segment comes in a later batch. Putting the refusal off until the commit was rejected, since another gateway may take that.
+It also refused a replacement that changed the encoding. A load's own prefix is now left out of the question. So are the segments that the load has named so far. [A later fix](digests-of-one-load-at-two-gateways.md) puts the rest off until the commit.
 
 The shards know nothing of open loads, or of batches that are being saved, so both forms passed together. `PendingDigests` now keeps those batches' samples at each gateway. A time limit was rejected: it would refuse a new form just after the old one was removed. A batch shows its sample only once it has passed, so a wrong feed gets no sound one refused (`bothFormsOfADigestInOneLoadAreRefused`, `ofTwoFormsThatRaceOnlyOneIsSaved`).
 
@@ -24,4 +24,4 @@ The shards know nothing of open loads, or of batches that are being saved, so bo
 
 **Tests.** `DigestCaseTest.digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed`, its reverse, `feedsInTheTwoFormsNeedNoSettingUntilTheyShareAHousehold`, `aGatewayKnowsAtOnceWhatAnotherHasDoneAboutBase64`, `aTeamsOwnDigestInASecondFormIsRefused` and `aTeamDoesNotLearnWhichDigestsTheClusterHas`.
 
-**What is left.** Two teams that each keep to another form count a household twice. No refusal can prevent that without telling one about the other. Base64 with no padding looks like any random ID. Batches of the two forms can pass together through different gateways. Finding that needs samples in the catalog, which is a new format, and was not attempted.
+**What is left.** Two teams that each keep to another form count a household twice. No refusal can prevent that without telling one about the other. Base64 with no padding looks like any random ID. [The later fix](digests-of-one-load-at-two-gateways.md) lists the rest.

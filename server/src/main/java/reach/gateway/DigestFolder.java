@@ -1,6 +1,7 @@
 package reach.gateway;
 
-import static reach.gateway.OtherEncodings.BASE64;
+import static reach.change.Change.Pairs.LIVE;
+import static reach.manifest.LoadDigests.BASE64;
 
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,18 @@ import reach.wire.FormatLevel;
 /// Puts one batch's digests and UUIDs in the cluster's case, and notes what it did, so that the
 /// catalog can refuse the batch if the settings have changed meanwhile. Not thread-safe.
 final class DigestFolder {
+  /// Where a batch goes.
+  enum Destination {
+    SEGMENTS,
+    LOAD_OF_A_PREFIX,
+    /// Until its commit, nobody knows which segments it replaces.
+    OTHER_LOAD;
+
+    static Destination of(long load, String prefix) {
+      return load == LIVE ? SEGMENTS : prefix.isEmpty() ? OTHER_LOAD : LOAD_OF_A_PREFIX;
+    }
+  }
+
   private final boolean verbatim;
   private final Supplier<DigestSettings> readSettings;
   private DigestSettings settings;
@@ -72,7 +85,7 @@ final class DigestFolder {
     }
     boolean isRivalled = (rivalled >>> shift & 1) != 0;
     if (!removes
-        && (isRivalled || encodings.wantsHex())
+        && (isRivalled || encodings.wantsHex(bytes, from))
         && DigestCases.isHashLength(length)
         && showsItsLength(bytes, from, length)) {
       encodings.addHex(bytes, from, length, isRivalled);
@@ -96,7 +109,9 @@ final class DigestFolder {
   ///
   /// @param knownAmong asks the shards about some distinct households
   DigestUse finish(
-      Function<List<Household>, Set<Household>> knownAmong, PendingDigests.Rivals rivals) {
+      Function<List<Household>, Set<Household>> knownAmong,
+      PendingDigests.Rivals rivals,
+      Destination destination) {
     if (encodings.hasBase64()) {
       lookAlikes |= 1L << DigestCases.shiftOf(BASE64);
     }
@@ -112,15 +127,23 @@ final class DigestFolder {
             checked == 0 ? null : new DigestCases(checked),
             lookAlikes == 0 || FormatLevel.current() < FormatLevel.SECOND
                 ? null
-                : new DigestCases(lookAlikes));
+                : new DigestCases(lookAlikes),
+            null);
     var _ = use.judge(settings).orRefuse();
     secondCase().ifPresent(this::refuseSecondCase);
-    encodings.check(settings, knownAmong);
-    // This comes last, so that a batch that is refused gets no other refused.
-    if (!settings.lists(BASE64) && FormatLevel.current() >= FormatLevel.SECOND) {
-      encodings.checkAmong(rivals);
+    if (settings.lists(BASE64)) {
+      return use;
     }
-    return use;
+    List<String> suspects = encodings.storedInOtherForm(settings, knownAmong);
+    if (destination != Destination.OTHER_LOAD) {
+      OtherEncodings.refuseFirst(suspects);
+    }
+    if (FormatLevel.current() < FormatLevel.SECOND || encodings.isEmpty()) {
+      return use;
+    }
+    // This comes last, so that a batch that is refused gets no other refused.
+    encodings.checkAmong(rivals);
+    return destination == Destination.SEGMENTS ? use : use.with(encodings.forLoad(suspects));
   }
 
   /// A length of which a verbatim batch adds a spelling that any other batch would fold.

@@ -9,11 +9,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -26,7 +24,6 @@ import reach.api.AllowedSegment;
 import reach.api.BatchOption;
 import reach.api.DigestSettings;
 import reach.api.Headers;
-import reach.api.Selection;
 import reach.base.Deadline;
 import reach.base.IdRules;
 import reach.base.Reason;
@@ -39,6 +36,7 @@ import reach.change.SliceFormat;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.expiry.DatedParts;
+import reach.gateway.DigestFolder.Destination;
 import reach.gateway.KeptBatches.Sliced;
 import reach.log.BlockParts;
 import reach.log.Saved;
@@ -48,7 +46,6 @@ import reach.manifest.LoadContents;
 import reach.manifest.client.SendWindow;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
-import reach.wire.FormatLevel;
 
 /// Serves `POST /v1/batches`.
 final class Ingest {
@@ -67,7 +64,6 @@ final class Ingest {
           .toArray(String[]::new);
 
   private static final int UNREAD = -1;
-  private static final Duration LOOKING_TIME = Duration.ofSeconds(3);
 
   /// What curl and Python's urllib call a body that their user has not labelled.
   private static final String UNLABELLED = "application/x-www-form-urlencoded";
@@ -233,6 +229,10 @@ final class Ingest {
         // These list no length, so the next batch of digests reads the cluster's.
         digestSettings = DigestSettings.NEW;
       }
+      if (refusal.reason() == Reason.MALFORMED
+          && batch.request().effect() instanceof ChangeRequest.Stage stage) {
+        pending.forget(stage.load());
+      }
       return refusal.reason() == Reason.OVERTAKEN
           ? Problem.of(refusal).toReply().with(Headers.KEPT, kept.keep(batch, cluster.get()))
           : replay(idempotency.settle(refusal), batch.rows(), batch.day(), idempotency);
@@ -307,10 +307,12 @@ final class Ingest {
       if (!manySegments) {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
+      var twins = new StoredTwins(backend, scope, deadline);
       DigestUse use =
           digests.finish(
-              asked -> knownIfAnswered(asked, scope, load, batch, deadline),
-              load == LIVE ? overlapping : pending.inLoad(load));
+              asked -> twins.ofBatch(asked, batch, load, loadPrefixes),
+              load == LIVE ? overlapping : pending.inLoad(load),
+              Destination.of(load, prefix));
       followErasures(digests.spellings(), use, exchange);
       PairBatch pairs = batch.finish(deadline);
       Sliced sliced =
@@ -322,41 +324,6 @@ final class Ingest {
                   day)
               : staged(pairs, load, idempotency, day);
       return new Sliced(sliced.parts(), sliced.request().with(use), rows.get(), day);
-    }
-  }
-
-  /// Batches are taken while a group has no replica, so a guard against a mistake must not stop
-  /// them. Every later batch of that feed is looked at too. A team's batch is compared with its own
-  /// segments alone, or a refusal would tell it that another has the household. The pairs that the
-  /// batch's load will take out are left aside too.
-  private Set<Household> knownIfAnswered(
-      List<Household> households, Scope scope, long load, Batch batch, Deadline deadline) {
-    // The shards of 0.7.0 cannot tell the erased from those with pairs.
-    if (FormatLevel.current() < FormatLevel.SECOND) {
-      return Set.of();
-    }
-    Deadline soon = deadline.atMost(LOOKING_TIME);
-    try {
-      long snapshot = backend.manifest().head(soon).snapshot();
-      if (scope.isAll()) {
-        Set<Household> anywhere = backend.queries().withPairs(households, snapshot, soon);
-        if (load == LIVE || anywhere.isEmpty()) {
-          return anywhere;
-        }
-      }
-      var own = ChosenSegments.find(new Selection(scope.prefixes(), List.of()), backend, soon);
-      RoaringBitmap staying = own.numbers();
-      LoadContents replaced = load == LIVE ? null : loadPrefixes.contentsOf(load, soon);
-      if (replaced != null) {
-        staying.andNot(RoaringBitmap.or(replaced.readSegments(), batch.segments()));
-        String prefix = replaced.prefix();
-        if (prefix != null) {
-          staying.andNot(own.names().withPrefixes(List.of(prefix)));
-        }
-      }
-      return backend.queries().held(households, staying, snapshot, soon);
-    } catch (Refusal _) {
-      return Set.of();
     }
   }
 

@@ -165,6 +165,7 @@ record LoadRoutes(
         size = gauge.counted(size, load, contents, rules, deadline);
       }
       check(size, allowShrink);
+      new StoredTwins(backend, scope, deadline).checkCommit(contents);
       figure = size.pairsBefore() << SEGMENT_BITS | size.segmentsEmptied();
       Integer segments =
           FormatLevel.current() < FormatLevel.SECOND ? null : Math.toIntExact(size.segments());

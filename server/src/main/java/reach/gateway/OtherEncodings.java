@@ -1,15 +1,19 @@
 package reach.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.toSet;
+import static reach.manifest.LoadDigests.BASE64;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,19 +23,26 @@ import reach.api.DigestSettings;
 import reach.base.IdRules;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.manifest.LoadDigests;
 import reach.sketch.Household;
 
 /// Refuses a batch that adds a digest in Base64 which the cluster has in hexadecimal, or the
 /// reverse. The two forms may well be unrelated feeds, as UID2 beside hashed addresses is, so only
-/// a household that is found in both counts. It looks for a batch's first digests. Not thread-safe.
+/// a household that is found in both counts. It looks for a batch's first digests, and for the
+/// *marked* ones, in which six given bits are zero. Two sources in different orders share few of
+/// their first digests, but all of those. Not thread-safe.
 final class OtherEncodings {
-  /// The length that stands for all digests in Base64, which is that of SHA-256. The settings have
-  /// it as a look-alike once some were added, and list it once both forms are allowed.
-  static final int BASE64 = 44;
-
   private static final int SAMPLED = 2_000;
 
-  private final Set<String> inBase64 = new HashSet<>();
+  /// More than a batch has, unless its IDs are numbers that are padded with zeros.
+  private static final int WITH_MARKED = SAMPLED + Limits.BATCH_ROWS / 60;
+
+  /// The mark is in the tenth byte, so that the parts of a sorted source all have their share.
+  private static final int MARK_IN_HEX = 18;
+
+  private static final int MARK_IN_BASE64 = 12;
+
+  private final Set<String> inBase64 = new LinkedHashSet<>();
   private final Set<String> inHex = new HashSet<>();
 
   /// Those of [#inHex] that the shards may have in Base64.
@@ -45,58 +56,82 @@ final class OtherEncodings {
   }
 
   void addBase64(byte[] bytes, int from, int length) {
-    sample(inBase64, bytes, from, length);
+    if (hasRoom(inBase64, bytes[from + MARK_IN_BASE64] == 'A')) {
+      inBase64.add(new String(bytes, from, length, US_ASCII));
+    }
   }
 
+  /// Call it if [#wantsHex], or if the digest may meet its Base64 form.
   void addHex(byte[] bytes, int from, int length, boolean mayMeetBase64) {
-    sample(inHex, bytes, from, length);
-    if (mayMeetBase64) {
-      sample(rivalled, bytes, from, length);
+    if (wantsHex(bytes, from)) {
+      inHex.add(new String(bytes, from, length, US_ASCII));
+    }
+    if (mayMeetBase64 && rivalled.size() < SAMPLED) {
+      rivalled.add(new String(bytes, from, length, US_ASCII));
     }
   }
 
-  private static void sample(Set<String> ids, byte[] bytes, int from, int length) {
-    if (ids.size() < SAMPLED) {
-      ids.add(new String(bytes, from, length, US_ASCII));
-    }
+  boolean wantsHex(byte[] bytes, int from) {
+    return hasRoom(inHex, bytes[from + MARK_IN_HEX] == '0' && bytes[from + MARK_IN_HEX + 1] < '4');
   }
 
-  boolean wantsHex() {
-    return inHex.size() < SAMPLED;
+  private static boolean hasRoom(Set<String> ids, boolean isMarked) {
+    return ids.size() < (isMarked ? WITH_MARKED : SAMPLED);
+  }
+
+  boolean isEmpty() {
+    return inHex.isEmpty() && inBase64.isEmpty();
   }
 
   boolean hasBase64() {
     return !inBase64.isEmpty();
   }
 
+  /// Those of the batch's digests that the shards have in their other form.
+  ///
   /// @param knownAmong asks the shards about some distinct households
-  void check(DigestSettings settings, Function<List<Household>, Set<Household>> knownAmong) {
-    if (settings.lists(BASE64)) {
-      return;
+  List<String> storedInOtherForm(
+      DigestSettings settings, Function<List<Household>, Set<Household>> knownAmong) {
+    if (hasBase64()) {
+      // Below level 8 nothing else compares the batch with itself.
+      refuseFirst(withTwins(rivalled, _ -> inBase64.stream().map(Household::of).collect(toSet())));
     }
+    Stream<String> besideHex =
+        inBase64.stream().limit(SAMPLED).filter(id -> settings.lists(2 * decoded(id).length));
+    return withTwins(Stream.concat(rivalled.stream(), besideHex).toList(), knownAmong);
+  }
+
+  /// Those of some digests whose other form is known, in order.
+  static List<String> withTwins(
+      Collection<String> ids, Function<List<Household>, Set<Household>> knownAmong) {
     Map<Household, String> byTwin = new HashMap<>();
-    for (String id : rivalled) {
-      twinsOf(id).forEach(twin -> byTwin.put(twin, id));
-    }
-    for (String id : inBase64) {
-      if (byTwin.containsKey(Household.of(id))) {
-        refuse(id);
-      }
-      if (settings.lists(2 * decoded(id).length)) {
-        twinsOf(id).forEach(twin -> byTwin.put(twin, id));
-      }
-    }
+    ids.forEach(id -> twinsOf(id).forEach(twin -> byTwin.put(twin, id)));
     if (!byTwin.isEmpty()) {
       byTwin.keySet().retainAll(knownAmong.apply(List.copyOf(byTwin.keySet())));
-      byTwin.values().stream().sorted().findFirst().ifPresent(OtherEncodings::refuse);
     }
+    return byTwin.values().stream().sorted().toList();
+  }
+
+  /// What the catalog keeps of the batch, if it joins a load.
+  LoadDigests forLoad(List<String> suspects) {
+    Long2ObjectMap<String> hex = byKey(inHex, HexFormat.of()::parseHex);
+    Long2ObjectMap<String> base64 = byKey(inBase64, OtherEncodings::decoded);
+    return LoadDigests.of(
+        hex.keySet().longStream(),
+        base64.keySet().longStream(),
+        suspects.stream(),
+        Stream.concat(inHex.stream(), inBase64.stream()));
+  }
+
+  /// Whether the cluster has had any digest in this one's other form.
+  static boolean mayHaveTwin(String id, DigestSettings settings) {
+    return IdRules.isHexDigest(id)
+        ? mayMeetBase64(id.length(), settings)
+        : settings.lists(2 * decoded(id).length);
   }
 
   /// Compares the batch with itself, and with those that the shards do not have yet.
   void checkAmong(PendingDigests.Rivals rivals) {
-    if (inHex.isEmpty() && inBase64.isEmpty()) {
-      return;
-    }
     Long2ObjectMap<String> hex = byKey(inHex, HexFormat.of()::parseHex);
     Long2ObjectMap<String> base64 = byKey(inBase64, OtherEncodings::decoded);
     var own =
@@ -165,11 +200,13 @@ final class OtherEncodings {
     return Base64.getDecoder().decode(id.replace('-', '+').replace('_', '/'));
   }
 
+  static void refuseFirst(List<String> ids) {
+    if (!ids.isEmpty()) {
+      refuse(ids.getFirst());
+    }
+  }
+
   private static void refuse(String id) {
-    throw new Refusal(
-        Reason.MALFORMED,
-        ("the digest %s would be stored both in Base64 and in hexadecimal, and so count twice; write every source in one way,"
-                + " or if that is meant, have an operator run `reach digests --length 44 --case lower`")
-            .formatted(Limits.quoted(id)));
+    throw new Refusal(Reason.MALFORMED, LoadDigests.countsTwice("the digest " + Limits.quoted(id)));
   }
 }

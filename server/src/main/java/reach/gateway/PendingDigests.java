@@ -41,6 +41,11 @@ final class PendingDigests {
     return (own, judge) -> joinLoad(load, own, judge);
   }
 
+  /// For a load whose batch the catalog has refused, so that the batch gets no other refused.
+  synchronized void forget(long load) {
+    loads.remove(load);
+  }
+
   private synchronized void joinLoad(long load, DigestSample own, Consumer<DigestSample> judge) {
     DigestSample earlier = loads.getOrDefault(load, new DigestSample());
     judge.accept(earlier);

@@ -7,6 +7,7 @@ import static reach.base.DigestCases.UPPER;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestCase;
@@ -24,14 +25,16 @@ import reach.base.Reason;
 /// @param checked the lengths whose other spellings were looked for among the erased households, if
 ///   any. Settings that are [DigestSettings#refolded] need that.
 /// @param lookAlikes see [DigestSettings#lookAlikes]; absent before format level 8
+/// @param sample only a load has one; absent before format level 8
 public record DigestUse(
     DigestCases kept,
     DigestCases folded,
     DigestCases added,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases checked,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases lookAlikes) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases lookAlikes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LoadDigests sample) {
   static final DigestUse NONE =
-      new DigestUse(DigestCases.NONE, DigestCases.NONE, DigestCases.NONE, null, null);
+      new DigestUse(DigestCases.NONE, DigestCases.NONE, DigestCases.NONE, null, null, null);
 
   public static final String JUST_SET =
       "the case of the cluster's digests has just been set; send this again";
@@ -61,13 +64,17 @@ public record DigestUse(
         kept.union(other.kept),
         folded.union(other.folded),
         added.union(other.added),
-        union(checked, other.checked),
-        union(lookAlikes, other.lookAlikes));
+        union(checked, other.checked, DigestCases::union),
+        union(lookAlikes, other.lookAlikes, DigestCases::union),
+        union(sample, other.sample, LoadDigests::union));
   }
 
-  private static @Nullable DigestCases union(
-      @Nullable DigestCases one, @Nullable DigestCases other) {
-    return one == null ? other : other == null ? one : one.union(other);
+  private static <T> @Nullable T union(@Nullable T one, @Nullable T other, BinaryOperator<T> both) {
+    return one == null ? other : other == null ? one : both.apply(one, other);
+  }
+
+  public DigestUse with(LoadDigests ofLoad) {
+    return new DigestUse(kept, folded, added, checked, lookAlikes, ofLoad);
   }
 
   /// Refuses as `MALFORMED` what only an operator can allow, and as `STALE` what was hashed under
@@ -86,6 +93,9 @@ public record DigestUse(
       if (keptOthers || unchecked || (folded.at(length) & ~foldedBy(setting)) != 0) {
         return Verdict.refuse(Reason.STALE, JUST_SET);
       }
+    }
+    if (sample != null && !settings.lists(LoadDigests.BASE64) && sample.hasOneInBothForms()) {
+      return Verdict.refuse(Reason.MALFORMED, LoadDigests.countsTwice("a digest of this load"));
     }
     return judgeLengths(settings);
   }

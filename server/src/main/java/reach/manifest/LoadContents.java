@@ -17,14 +17,16 @@ import reach.change.DistinctPairs;
 /// @param segments a RoaringBitmap in its portable format
 /// @param distinct the bytes of its [DistinctPairs], or null if a release before 0.7.0 took a batch
 /// @param prefix see [ChangeRequest.OpenLoad]. A batch has none.
+/// @param digests only a [Command.Judge] gives them, from format level 8 on
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
 public record LoadContents(
     long rows,
     byte[] segments,
     byte @Nullable [] distinct,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String prefix) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String prefix,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LoadDigests digests) {
   public LoadContents(long rows, byte[] segments, byte @Nullable [] distinct) {
-    this(rows, segments, distinct, null);
+    this(rows, segments, distinct, null, null);
   }
 
   public static LoadContents of(long rows, RoaringBitmap segments) {
@@ -39,7 +41,11 @@ public record LoadContents(
   }
 
   public LoadContents under(@Nullable String loadPrefix) {
-    return new LoadContents(rows, segments, distinct, loadPrefix);
+    return new LoadContents(rows, segments, distinct, loadPrefix, digests);
+  }
+
+  public LoadContents with(@Nullable LoadDigests sample) {
+    return new LoadContents(rows, segments, distinct, prefix, sample);
   }
 
   LoadContents without(int droppedRows) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -13,9 +14,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -177,18 +181,37 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void aLoadMayChangeTheEncodingOfThePrefixThatItReplaces() {
-    problem(replaceHexWithBase64(", \"prefix\": \"t\"", "t"), 400);
-    json(replaceHexWithBase64(", \"prefix\": \"s\"", "s"), 200);
+    problem(stage(openOverHex(", \"prefix\": \"t\""), "t", BASE64), 400);
+    json(stage(openOverHex(", \"prefix\": \"s\""), "s", BASE64), 200);
   }
 
   @Test
   void soMayALoadWithNoPrefix() {
-    problem(replaceHexWithBase64("", "t"), 400);
-    json(replaceHexWithBase64("", "s"), 200);
+    String beside = openOverHex("");
+    json(stage(beside, "t", BASE64), 200);
+    assertThat(problem(commit(beside), 400)).contains(BASE64, "count twice");
+    json(commit(load(BASE64)), 200);
   }
 
   @Test
-  @ExpectedToFail("Until its commit, nobody knows which segments a load replaces")
+  void anyGatewayRefusesACommitThatLeavesTheOtherFormUntilThatIsGoneOrAllowed() throws Exception {
+    String first = openOverHex("");
+    String second = openOverHex("");
+    json(stage(first, "t", BASE64), 200);
+    json(stage(second, "u", BASE64), 200);
+    server.machine.restore(server.machine.save());
+    server.switchGateway();
+    problem(commit(first), 400);
+
+    server.knownAt = _ -> Set.of();
+    json(commit(first), 200);
+    server.knownAt = _ -> Set.of(Household.of(DIGEST));
+    problem(commit(second), 400);
+    json(set(44, "lower"), 200);
+    json(commit(second), 200);
+  }
+
+  @Test
   void soMayOneWhoseLaterBatchHasAnotherSegmentOfTheHousehold() {
     FormatLevel.learn(FormatLevel.SECOND);
     json(server.upload("segment,household\nt,%s\ns,%1$s\n".formatted(DIGEST)), 200);
@@ -207,15 +230,98 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each gateway keeps its own samples",
-      withExceptions = AssertionError.class)
   void twoGatewaysCompareTheBatchesOfOneLoad() throws Exception {
     FormatLevel.learn(FormatLevel.SECOND);
     String load = load(DIGEST);
     server.switchGateway();
     assertThat(List.of(add("?load=" + load, BASE64).statusCode(), commit(load).statusCode()))
         .contains(400);
+  }
+
+  @Test
+  void theyFindSharedDigestsAtTheEndOfLargeBatches() throws Exception {
+    FormatLevel.learn(FormatLevel.SECOND);
+    String load = load(DIGEST);
+    json(add("?load=" + load, digests(0, 40_000, HexFormat.of()::formatHex)), 200);
+    server.machine.restore(server.machine.save());
+    server.switchGateway();
+    Function<byte[], String> base64 = Base64.getEncoder()::encodeToString;
+    json(add("?load=" + load, digests(40_000, 50_000, base64)), 200);
+    String[] shared = digests(-20_000, 0, base64);
+    System.arraycopy(digests(30_000, 40_000, base64), 0, shared, 10_000, 10_000);
+    assertThat(problem(add("?load=" + load, shared), 400)).contains("count twice");
+
+    json(add("?load=" + load, digests(-20_000, 0, HexFormat.of()::formatHex)), 200);
+    json(commit(load), 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sortedSourcesAreComparedThoughTheirFirstDigestsDiffer(boolean staged) {
+    FormatLevel.learn(FormatLevel.SECOND);
+    String[] both =
+        Stream.concat(
+                Stream.of(digests(0, 20_000, HexFormat.of()::formatHex)).sorted(),
+                Stream.of(digests(0, 20_000, Base64.getEncoder()::encodeToString)).sorted())
+            .toArray(String[]::new);
+    assertThat(problem(add(staged ? "?load=" + load("h") : "", both), 400)).contains("count twice");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommitIsRefusedIfTheOtherFormCameWhileItsLoadWasOpen(boolean loadsHex) {
+    FormatLevel.learn(FormatLevel.SECOND);
+    json(server.upload("segment,household\nfeed,h\n"), 200);
+    String load = load(loadsHex ? DIGEST : BASE64);
+    String fed = loadsHex ? BASE64 : DIGEST;
+    json(server.upload("segment,household\nfeed," + fed + "\n"), 200);
+    server.knownAt = _ -> Set.of(Household.of(fed));
+    assertThat(problem(commit(load), 400)).contains("count twice");
+
+    json(stage(load, "feed", "h"), 200);
+    json(commit(load), 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A batch is compared with the pairs from before its own removals",
+      withExceptions = AssertionError.class)
+  void aBatchMayRemoveOneFormAndAddTheOther() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    json(add("", DIGEST), 200);
+    server.knownAt = _ -> Set.of(Household.of(DIGEST));
+    String csv = "segment,household,op\ns,%s,remove\ns,%s,add\n".formatted(DIGEST, BASE64);
+    json(server.send(keyed("/v1/batches", csv)), 200);
+  }
+
+  private static String[] digests(int from, int to, Function<byte[], String> encode) {
+    return IntStream.range(from, to)
+        .mapToObj(
+            seed -> {
+              var digest = new byte[32];
+              new SplittableRandom(seed).nextBytes(digest);
+              return encode.apply(digest);
+            })
+        .toArray(String[]::new);
+  }
+
+  @Test
+  void aLoadSendsNoSampleThatAnOlderVoterCouldNotRead() {
+    var _ = load(DIGEST);
+    assertThat(server.requests.getLast().digestUse().sample()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No gateway knows the batches that another is saving",
+      withExceptions = AssertionError.class)
+  void twoGatewaysCompareTheBatchesThatTheyAreSaving() throws Exception {
+    FormatLevel.learn(FormatLevel.SECOND);
+    try (Gateway other = server.anotherGateway()) {
+      URI batches = URI.create("http://127.0.0.1:" + other.port() + "/v1/batches");
+      var base64 = server.batch(BodyPublishers.ofString("segment,household\ns," + BASE64 + "\n"));
+      assertThat(statusWhileAddingHex(() -> server.send(base64.uri(batches)))).isEqualTo(400);
+    }
   }
 
   @Test
@@ -252,14 +358,17 @@ class DigestCaseTest extends WithGateway {
     return status.get();
   }
 
-  private HttpResponse<String> replaceHexWithBase64(String fields, String segment) {
+  private String openOverHex(String fields) {
     FormatLevel.learn(FormatLevel.SECOND);
     json(add("", DIGEST), 200);
     server.knownAt = _ -> Set.of(Household.of(DIGEST));
     var load = json(server.post("/v1/loads", "{\"mode\": \"replace\"" + fields + "}"), 200);
+    return load.get("load").asString();
+  }
+
+  private HttpResponse<String> stage(String load, String segment, String household) {
     return server.post(
-        "/v1/batches?load=" + load.get("load").asString(),
-        "segment,household\n" + segment + "," + BASE64 + "\n");
+        "/v1/batches?load=" + load, "segment,household\n" + segment + "," + household + "\n");
   }
 
   @Test

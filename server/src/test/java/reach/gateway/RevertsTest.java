@@ -9,12 +9,15 @@ import static reach.gateway.TestGateway.problem;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.ChangeLimits;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -27,6 +30,7 @@ import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.question.Question;
 import reach.runtime.Versioned;
+import reach.wire.FormatLevel;
 
 class RevertsTest extends WithStores {
   private static final String TO_FIRST = "{'snapshot': 1, 'prefixes': ['a/']}";
@@ -300,6 +304,19 @@ class RevertsTest extends WithStores {
     change("/v1/reverts", "{'snapshot': " + second + ", 'prefixes': ['a/']}");
     pass(1);
     assertThat(server.machine.progress().horizon()).isGreaterThan(second);
+  }
+
+  @Test
+  @ExpectedToFail(value = "A revert has only fingerprints", withExceptions = AssertionError.class)
+  void aRevertBringsBackNoSecondFormOfADigest() throws IOException {
+    FormatLevel.learn(FormatLevel.SECOND);
+    String hex = "ab".repeat(32);
+    String base64 = Base64.getEncoder().encodeToString(HexFormat.of().parseHex(hex));
+    add("a/1," + hex + "\n");
+    change("/v1/deletions", "{'prefixes': ['a/']}");
+    add("b/1," + base64 + "\n");
+    var _ = revert("k", TO_FIRST);
+    assertThat(contents(stores).keySet().stream().map(Pair::household).distinct()).hasSize(1);
   }
 
   private void pass(int seconds) {

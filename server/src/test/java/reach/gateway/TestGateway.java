@@ -249,6 +249,11 @@ final class TestGateway implements AutoCloseable, Queries {
     gateway = start.get();
   }
 
+  /// One that runs beside the first, until the caller closes it.
+  Gateway anotherGateway() throws IOException {
+    return start.get();
+  }
+
   HttpRequest.Builder request(String path) {
     return anonymous(path).header("Authorization", "Bearer " + TOKEN);
   }

@@ -16,6 +16,7 @@ import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Fate;
 import reach.manifest.ChangeRequest.Stage;
 import reach.manifest.DigestUse;
+import reach.manifest.LoadDigests;
 import reach.manifest.Verdict;
 
 /// The cluster's [DigestSettings], to which every batch is held as it commits. The first change to
@@ -115,6 +116,11 @@ final class DigestTable {
       case CloseLoad(long load, Fate fate, _, _) when fate == Fate.COMMITTED -> staged.get(load);
       case null, default -> null;
     };
+  }
+
+  @Nullable LoadDigests sampleOf(long load) {
+    DigestUse use = staged.get(load);
+    return use == null ? null : use.sample();
   }
 
   DigestTable copy() {

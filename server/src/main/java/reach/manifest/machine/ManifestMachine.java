@@ -634,7 +634,11 @@ public final class ManifestMachine implements StateMachine {
   private Result judge(ChangeRequest request) {
     LoadContents load =
         request.effect() instanceof ChangeRequest.CloseLoad closing
-            ? requests.loads().contents(closing.load()).orElse(null)
+            ? requests
+                .loads()
+                .contents(closing.load())
+                .map(open -> open.with(requests.digests().sampleOf(closing.load())))
+                .orElse(null)
             : null;
     Verdict verdict = requests.judgeAlone(request, 1, timeline.timeMillis());
     return new Result(requests.fences().mark(), List.of(verdict), load);
