@@ -331,12 +331,14 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A plan missed a dear segment that fits only after a cheaper one](bugs/dear-segment-that-fits-after-a-runner-up.md)
 - [One large segment could not be deleted from disks that had room for that](bugs/dense-segment-cannot-be-deleted.md)
 - [A replica that gave way to a sounder one copied a harmed one](bugs/differing-replica-copies-a-harmed-peer.md)
+- [A load's digests were judged one batch and one gateway at a time](bugs/digests-of-one-load-at-two-gateways.md)
 - [A log node's drain did not end while a replica was down](bugs/drain-of-a-log-node-never-ends.md)
 - [A drain with no room elsewhere waited and did not say why](bugs/drain-with-no-room-says-nothing.md)
 - [On top of a bought plan, `quality_floor` is false](bugs/earlier-picks-lower-the-ceiling.md)
 - [A question that holds an earlier plan's picks gets a reach up to 3.9% out](bugs/earlier-picks-sway-the-reach.md)
 - [Ended rows loaded as adds](bugs/ended-rows-under-usual-names.md)
 - [Ending a rule of expiry listed every name under its prefix, in every replica](bugs/ending-a-rule-lists-every-name.md)
+- [Rows that had ended loaded as adds, in other words and containers](bugs/endings-in-other-words-load.md)
 - [A restore undoes erasures made after the last backup](bugs/erasure-after-the-last-backup.md)
 - [An erasure took its household's days from earlier snapshots](bugs/erasure-takes-days-from-pinned-snapshots.md)
 - [A list that held only an error message replaced its segment](bugs/error-text-replaces-a-segment.md)
@@ -398,6 +400,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Four more incomplete exports replaced their segments](bugs/more-incomplete-exports-replace-segments.md)
 - [A move whose target could not copy was never cancelled](bugs/move-that-cannot-copy-pins-the-log.md)
 - [A move to a third lagging node stuck](bugs/move-to-a-third-lagging-node-sticks.md)
+- [`describe` kept the quotes of a name that followed a space](bugs/name-keeps-its-quotes.md)
 - [A plan with a budget missed the one worth that spends it well](bugs/narrow-range-of-worths.md)
 - [A node that was cut off from the leader was given a vote](bugs/node-that-the-leader-misses-gets-a-vote.md)
 - [Under lowest billing, plans left out segments that pay for themselves](bugs/self-paying-segments-are-left-out.md)

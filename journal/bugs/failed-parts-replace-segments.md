@@ -17,7 +17,7 @@
 | No last part, but its `.crc` | It is refused. |
 | An old `_SUCCESS`, in a copy that has lost its times | A finished job's spare tasks leave only second copies. So a staged part that the export lacks is refused, whatever its time. |
 
-**Failed try.** That also refused a whole export of Spark's that had an empty part and shrank. A `.crc` of eight bytes now shows that the part was written empty (`ReplacerTest.aPartThatItsChecksumShowsToHaveBeenWrittenEmptyIsNoGap`). Without one, a failed copy leaves the same files, so the refusal stays, and `aWholeExportWithAnEmptyPartAndNoChecksumsMayShrink` is expected to fail.
+**Failed try.** That also refused a whole export of Spark's that had an empty part and shrank. A `.crc` of eight bytes now shows that the part was written empty (`ReplacerTest.aPartThatItsChecksumShowsToHaveBeenWrittenEmptyIsNoGap`). So does a manifest with every size (`soMayOneWhoseManifestSaysThatThePartIsEmpty`). With neither, a failed copy of a four-part export leaves the same names and bytes, `_SUCCESS` included, against the same segments. Any rule that takes one takes the other and loses a quarter of the pairs. So the refusal stays, and `aWholeExportWithAnEmptyPartAndNoChecksumsMayShrink` is expected to fail.
 
 **No fix is possible** for a last part that leaves no trace. Parts 0 to 2 of four are byte for byte a whole export of three, whose segments shrank by a quarter, and the manual promises to take that. The same holds for `part-1` without `part-0`, since some writers count from 1. `ReplacerTest.anExportThatLacksOnlyItsLastPartIsRefused` is expected to fail.
 

@@ -10,6 +10,6 @@
 
 **Failed try.** At first any live sibling, such as `Autos|New`, showed that `|` is part of IDs. An only child was still refused, and the exclusion row `Autos|Auto intenders` passed for an ID and excluded nothing. That rule remains only for gateways of 0.7.0.
 
-**Cost.** A child that the cluster never had needs quotes, if no other line shows the taxonomy. It has the bytes of that row.
+**Cost.** A child that the cluster never had needs quotes, if no other line shows the taxonomy. It has the bytes of that row, and the cluster knows neither, so no fix is possible. `aChildThatTheClusterNeverHadNeedsNoQuotes` is expected to fail. A deleted child at first explained only the lines below it (`aDeletedChildExplainsALineAboveIt`).
 
 **Tests.** `CommandsTest.aDeletedOnlyChildIsOneId`, `anExcludedRowOfAnIdAndItsNameIsNotTakenForAChild` and `SegmentIdTest`.

@@ -6,7 +6,9 @@
 
 **Cause.** Rows were compared by `Objects.hash`, in which a step in one digit cancels a step in another. A column with no name did not count as ignored.
 
-**Fix.** The hash is XXH3, and a column with no name counts unless it is at the header's end.
+**Fix.** The hash is XXH3, and a column with no name counts once it has held something.
+
+**Failed try.** At first such a column did not count at the header's end. A second test then hid the years behind a spacer or `size`, and unnamed currencies too. The common codes in such a column are now checked.
 
 **Still open.** A card that is cut after its last comma clears that price, as in 0.7.0. A spreadsheet that ends no last line saves the same bytes to clear it, so a refusal would stop sound cards.
 

@@ -13,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import reach.api.IdLimits;
 import reach.api.SearchRequest;
@@ -31,6 +32,9 @@ import reach.load.text.SegmentFile.Line;
 record IdLists(ReachClient client, When when) {
   private static final int PAGE = 1_000;
 
+  /// Each line takes a request, and a table with no header may have any number.
+  private static final int MOST_UNKNOWN = 200;
+
   /// The order in which a search lists IDs.
   private static final Comparator<String> BY_BYTES =
       Comparator.comparing(id -> id.getBytes(UTF_8), Arrays::compareUnsigned);
@@ -45,7 +49,8 @@ record IdLists(ReachClient client, When when) {
                       file,
                       /* changes= */ false,
                       /* needsLineEnd= */ false,
-                      this::refuseSegments))));
+                      this::refuseSegments,
+                      this::mayBeSegment))));
     }
     return all;
   }
@@ -81,7 +86,8 @@ record IdLists(ReachClient client, When when) {
   /// find that segment gone, and delete the bare one.
   List<String> toChange(Path file, boolean verbatim, boolean needsLineEnd) {
     List<Line> lines =
-        SegmentFile.read(file, /* changes= */ true, needsLineEnd, this::refuseSegments);
+        SegmentFile.read(
+            file, /* changes= */ true, needsLineEnd, this::refuseSegments, this::mayBeSegment);
     if (verbatim) {
       return lines.stream().map(Line::written).toList();
     }
@@ -143,16 +149,23 @@ record IdLists(ReachClient client, When when) {
         taxonomyMarkOf(line).ifPresent(inIds::add);
       }
     }
+    Predicate<Line> isExplained = line -> taxonomyMarkOf(line).filter(inIds::contains).isPresent();
+    List<Line> unknown = new ArrayList<>();
     for (Line line : ofSeveralCells) {
       if (existing.contains(line.bare())
           && !existing.contains(line.written())
-          && taxonomyMarkOf(line).filter(inIds::contains).isEmpty()) {
-        if (!wasSegment(line)) {
-          throw twoReadings(
-              line, "put it in quotes if it is one ID, or name the columns in a header");
+          && !isExplained.test(line)) {
+        if (unknown.size() < MOST_UNKNOWN && wasSegment(line)) {
+          taxonomyMarkOf(line).ifPresent(inIds::add);
+        } else {
+          unknown.add(line);
         }
-        taxonomyMarkOf(line).ifPresent(inIds::add);
       }
+    }
+    unknown.removeIf(isExplained);
+    if (!unknown.isEmpty()) {
+      throw twoReadings(
+          unknown.getFirst(), "put it in quotes if it is one ID, or name the columns in a header");
     }
   }
 
@@ -163,14 +176,23 @@ record IdLists(ReachClient client, When when) {
   }
 
   private boolean wasSegment(Line line) {
+    return hasHad(line.written()).orElseGet(() -> hasSibling(line));
+  }
+
+  private boolean mayBeSegment(String id) {
+    return hasHad(id).orElse(true);
+  }
+
+  /// Empty from a gateway of 0.7.0.
+  private Optional<Boolean> hasHad(String id) {
     try {
-      return line.written().getBytes(UTF_8).length <= IdLimits.BYTES
-          && client.hasHadSegment(line.written());
+      return Optional.of(
+          !id.isEmpty() && id.getBytes(UTF_8).length <= IdLimits.BYTES && client.hasHadSegment(id));
     } catch (Refusal refusal) {
       if (refusal.reason() != Reason.NOT_FOUND) {
         throw refusal;
       }
-      return hasSibling(line);
+      return Optional.empty();
     }
   }
 

@@ -23,7 +23,7 @@ import reach.load.input.Input;
 /// Refuses a replacement whose parts' numbers have a gap, if it also lacks about as many pairs as
 /// those parts would hold. A gap alone proves nothing, since some writers skip empty parts. Others
 /// write them with no bytes, as a failed copy does, so such a part counts as a gap, unless its
-/// checksum file shows that it was written so.
+/// checksum file shows that it was written so. A manifest with sizes shows that none is missing.
 final class MissingParts {
   /// As Spark, Hive, Redshift, BigQuery and DuckDB number their parts.
   private static final Pattern PART =
@@ -43,6 +43,9 @@ final class MissingParts {
   private MissingParts() {}
 
   static void check(List<Input.Stored> files, long distinctPairs, long pairsBefore) {
+    if (files.stream().allMatch(Input.Stored::hasListedSize)) {
+      return;
+    }
     boolean fromZero =
         files.stream().allMatch(file -> FROM_ZERO.matcher(FileNames.name(file.path())).matches());
     check(files, MissingParts::exportOf, _ -> fromZero ? 0 : 1, distinctPairs, pairsBefore);

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 import reach.api.SegmentList;
 import reach.api.Selection;
@@ -225,6 +226,35 @@ class CommandsTest {
         .contains("name the columns");
     Files.writeString(list, "Autos|Never loaded\nAutos|New\n");
     assertThat(run(new PlanCommand(), gateway, "--exclude-file", list.toString()).code()).isZero();
+  }
+
+  @Test
+  void aDeletedChildExplainsALineAboveIt() throws IOException {
+    assertThat(excluding("Autos|Never\nAutos|Used\n").code()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("a row of an ID and its name has the same bytes")
+  void aChildThatTheClusterNeverHadNeedsNoQuotes() throws IOException {
+    assertThat(excluding("Autos|Never\n").code()).isZero();
+  }
+
+  @Test
+  void theClusterTellsANoteOfTwoLinesFromTwoRows() throws IOException {
+    assertThat(excluding("segment,note\ncars,\"Sources\nweb,app\"\n").code()).isZero();
+    assertThat(excluding("segment,note\ncars,\"Game\nAutos|Used,55\"\n").err()).contains("swallow");
+  }
+
+  private Run excluding(String list) throws IOException {
+    var segments = new TreeSet<>(List.of("Autos"));
+    return run(
+        new PlanCommand(),
+        asked ->
+            asked.uri().startsWith("/v1/segment")
+                ? deletingTwoAtMost(segments, asked)
+                : new FakeGateway.Reply(200, PLAN),
+        "--exclude-file",
+        Files.writeString(folder.resolve("ids"), list).toString());
   }
 
   private void assertDeletingAChildAgainKeeps(String... live) throws IOException {

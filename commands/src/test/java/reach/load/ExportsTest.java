@@ -283,6 +283,60 @@ class ExportsTest {
     assertThat(Loaded.text(text.formatted(no, no), "--remove").saved()).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "do_not_sell,true,false",
+    "DoNotSellOrShare,1,0",
+    "limit_ad_tracking,Y,N",
+    "status,Cancelled,active",
+    "consent,FALSCH,WAHR",
+    "consent,non,oui",
+    "valid,FAUX,VRAI",
+    "valid,0,-1",
+    "excluded,-1,0",
+    "subscribed,0,maybe",
+    "in_segment,N,ask again",
+    "excluded,1,maybe"
+  })
+  void soHaveOtherEndings(String name, String ends, String keeps) {
+    String text = "segment,household," + name + "\na,h1,%s\na,h2,%s\n";
+    assertThat(Loaded.text(text.formatted(keeps, ends)).refusal()).contains(name);
+    assertThat(Loaded.text(text.formatted(keeps, keeps)).saved()).hasSize(2);
+    assertThat(Loaded.text(text.formatted(ends, ends), "--remove").saved()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "do_not_call,true,false",
+    "order_status,cancelled,paid",
+    "valid,0,12",
+    "tier_code,A,D",
+    "party,D,I",
+    "age_group,A,D"
+  })
+  void theseEndNoRow(String name, String first, String second) {
+    String text = "segment,household,%s\na,h1,%s\na,h2,%s\n".formatted(name, first, second);
+    assertThat(Loaded.text(text).saved()).hasSize(2);
+  }
+
+  @Test
+  void aVagueNameDoesNotExplainALogOfChanges() {
+    assertThat(Loaded.text("segment,household,record_class\na,h1,I\na,h2,U\na,h3,D\n").refusal())
+        .contains("record_class");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"segment\":\"a\",\"household\":\"h1\",\"consent\":#.0}\n",
+        "{\"segment\":\"a\",\"household\":\"h1\",\"meta\":{\"consent\":#.0}}\n",
+        "segment,household,properties\na,h1,\"{\"\"consent\"\": #, \"\"cars\"\": 0}\"\n"
+      })
+  void consentMayBeAnyKindOfNumber(String text) {
+    assertThat(Loaded.text(text.replace("#", "0")).refusal()).contains("consent");
+    assertThat(Loaded.text(text.replace("#", "1")).saved()).hasSize(1);
+  }
+
   @Test
   void aNoToSomethingElseEndsNoRow() {
     String names = "sms_consent,needs_consent,double_opt_in,loan,status";

@@ -280,6 +280,19 @@ class ReplacerTest implements Replacer.Cluster {
     shrinkByAQuarterWithAnEmptyPart(folder);
   }
 
+  @Test
+  void soMayOneWhoseManifestSaysThatThePartIsEmpty(@TempDir Path folder) throws IOException {
+    List<String> entries =
+        Stream.of(0, 1, 2, 3)
+            .map(
+                part ->
+                    "{\"url\": \"s3://b/part-0000%d.csv\", \"meta\": {\"content_length\": %d}}"
+                        .formatted(part, part == 0 ? 0 : 24))
+            .toList();
+    Files.writeString(folder.resolve("manifest"), "{\"entries\": " + entries + "}");
+    shrinkByAQuarterWithAnEmptyPart(folder);
+  }
+
   private void shrinkByAQuarterWithAnEmptyPart(Path folder) throws IOException {
     live.putAll(bySegment(pairs(1, 4)));
     for (int part = 0; part < 4; part++) {

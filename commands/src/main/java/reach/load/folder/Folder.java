@@ -90,7 +90,8 @@ final class Folder {
     List<Path> inSight = files.stream().filter(file -> !hidden.isInHiddenFolder(file)).toList();
     DatabricksCommits.check(inSight);
     List<Path> visible = hidden.leaveOut(files);
-    List<Path> parts = parts(visible, new PartManifests(inSight), options, notes);
+    var manifests = new PartManifests(inSight);
+    List<Path> parts = parts(visible, manifests, options, notes);
     checkCounts(parts);
     if (options.replacing) {
       refuseLoneChecksums(inSight, parts);
@@ -108,7 +109,9 @@ final class Folder {
       } else if (Files.size(part) == 0 && !options.replacing) {
         notes.accept(part + ": skipped, as it is empty");
       } else {
-        inputs.add(new Input.Stored(part.toString(), part, Files.size(part), true));
+        inputs.add(
+            new Input.Stored(
+                part.toString(), part, Files.size(part), true, manifests.statesSizeOf(part)));
       }
     }
     require(

@@ -45,6 +45,7 @@ final class PartManifests {
   private final Map<String, Path> filesByName = new HashMap<>();
   private final List<Path> manifests = new ArrayList<>();
   private final Set<Path> listed = new HashSet<>();
+  private final Set<Path> sized = new HashSet<>();
 
   /// Refuses files that lack a listed part, or have it at another size.
   PartManifests(List<Path> files) throws IOException {
@@ -83,6 +84,9 @@ final class PartManifests {
           "%s has %,d bytes, and %s says %,d; copy it again, %s"
               .formatted(part, Files.size(part), manifest, entry.size, REMEDY));
     }
+    if (entry.size >= 0) {
+      sized.add(part);
+    }
     return part;
   }
 
@@ -92,6 +96,10 @@ final class PartManifests {
 
   boolean lists(Path file) {
     return listed.contains(file);
+  }
+
+  boolean statesSizeOf(Path file) {
+    return sized.contains(file);
   }
 
   /// Refuses a part that lies under a manifest and is in none: an earlier export may have left it.

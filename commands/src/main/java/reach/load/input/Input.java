@@ -45,7 +45,13 @@ public sealed interface Input {
   }
 
   /// @param inFolder whether it was found in a folder, and not named
-  record Stored(String name, Path path, long size, boolean inFolder) implements Input {
+  record Stored(String name, Path path, long size, boolean inFolder, boolean hasListedSize)
+      implements Input {
+    /// A file whose size no manifest states.
+    public Stored(String name, Path path, long size, boolean inFolder) {
+      this(name, path, size, inFolder, false);
+    }
+
     @Override
     public InputStream open() throws IOException {
       return Files.newInputStream(path);

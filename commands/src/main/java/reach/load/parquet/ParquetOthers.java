@@ -10,6 +10,7 @@ import java.util.function.LongConsumer;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
 import reach.load.input.BadInput;
 import reach.load.row.OtherColumns;
 
@@ -30,7 +31,9 @@ record ParquetOthers(
   }
 
   /// A column of text to search.
-  private record Leaf(ParquetField field, String path, boolean holdsNames) {}
+  ///
+  /// @param named the values of the map whose keys it holds, if it does
+  private record Leaf(ParquetField field, String path, @Nullable List<ParquetField> named) {}
 
   void check(List<ParquetField> fields) throws IOException {
     List<Leaf> leaves = new ArrayList<>();
@@ -53,12 +56,13 @@ record ParquetOthers(
   /// A path leaves out the nodes that only give a list or a map its form.
   private void check(ParquetField field, String path, List<Leaf> leaves) {
     if (field.isLeaf()) {
-      leaves.add(new Leaf(field, path, false));
+      leaves.add(new Leaf(field, path, null));
     }
     for (ParquetField child : field.children()) {
       if (field.isMap() && child.repeats() && !child.isLeaf()) {
-        leaves.add(new Leaf(child.children().getFirst(), path, true));
-        for (ParquetField value : child.children().subList(1, child.children().size())) {
+        List<ParquetField> values = child.children().subList(1, child.children().size());
+        leaves.add(new Leaf(child.children().getFirst(), path, values));
+        for (ParquetField value : values) {
           check(value, path, leaves);
         }
       } else if (field.isList() || (field.repeats() && child.name().matches("element|item"))) {
@@ -99,12 +103,20 @@ record ParquetOthers(
   private void read(Leaf leaf, ParquetFile group, BitSet removals, long rowsBefore)
       throws IOException {
     try (var memory = new PageMemory(largestPage)) {
-      scan(
-          ParquetColumn.ofText(group, leaf.field, memory),
-          leaf,
-          removals,
-          rowsBefore,
-          group.rows());
+      Optional<String> flag =
+          scan(
+              ParquetColumn.ofText(group, leaf.field, memory),
+              leaf,
+              removals,
+              rowsBefore,
+              group.rows());
+      if (flag.isPresent() && leaf.named != null) {
+        for (ParquetField values : leaf.named) {
+          if (values.repetition() == leaf.field.repetition() && isSearched(values, flag.get())) {
+            scanFlags(leaf, values, group, removals, rowsBefore);
+          }
+        }
+      }
     } catch (OutOfMemoryError _) {
       throw unsearched(leaf.path, "it needs more memory, as from REACH_JAVA_OPTIONS=-Xmx16g");
     }
@@ -117,19 +129,51 @@ record ParquetOthers(
             .formatted(name, cause, name));
   }
 
-  private void scan(ParquetColumn column, Leaf leaf, BitSet removals, long rowsBefore, long rows)
+  /// Returns the path of a flag among a map's keys, if there is one.
+  private Optional<String> scan(
+      ParquetColumn column, Leaf leaf, BitSet removals, long rowsBefore, long rows)
       throws IOException {
+    Optional<String> flag = Optional.empty();
     for (long row = 1; row <= rows; row++) {
-      atRow.accept(rowsBefore + row);
-      others.setRowAdds(row > removals.length() || !removals.get((int) row - 1));
+      startRow(row, removals, rowsBefore);
       for (String value : column.next()) {
-        if (leaf.holdsNames) {
-          var _ = others.checkField(leaf.path, value);
-        } else {
+        if (leaf.named == null) {
           others.checkValue(leaf.path, value);
+        } else {
+          Optional<String> field = others.checkField(leaf.path, value).filter(others::watchesFlag);
+          flag = field.isPresent() ? field : flag;
         }
       }
     }
+    return flag;
+  }
+
+  /// Reads a map's keys again, beside their values.
+  private void scanFlags(
+      Leaf keys, ParquetField values, ParquetFile group, BitSet removals, long rowsBefore)
+      throws IOException {
+    try (var ofKeys = new PageMemory(largestPage);
+        var ofValues = new PageMemory(largestPage)) {
+      var names = ParquetColumn.ofText(group, keys.field, ofKeys);
+      var answers = ParquetColumn.ofText(group, values, ofValues);
+      for (long row = 1; row <= group.rows(); row++) {
+        startRow(row, removals, rowsBefore);
+        List<String> said = answers.next();
+        List<String> asked = names.next();
+        for (int entry = 0; entry < Math.min(asked.size(), said.size()); entry++) {
+          String answer = said.get(entry);
+          others
+              .checkField(keys.path, asked.get(entry))
+              .filter(others::watchesFlag)
+              .ifPresent(flag -> others.checkValue(flag, answer));
+        }
+      }
+    }
+  }
+
+  private void startRow(long row, BitSet removals, long rowsBefore) {
+    atRow.accept(rowsBefore + row);
+    others.setRowAdds(row > removals.length() || !removals.get((int) row - 1));
   }
 
   private boolean isEncrypted(ParquetField leaf) {

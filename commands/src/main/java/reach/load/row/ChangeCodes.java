@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import reach.load.input.BadInput;
 
@@ -17,11 +18,21 @@ public final class ChangeCodes {
   private static final Pattern OF_CHANGES = Pattern.compile("DIU?|DU|AC?DM?U?|CDR?U?|AR|\\+-");
 
   /// The names of columns whose letters are known to be no changes, however few of them occur.
+  /// Those that are `vague` do not explain an `I` or a `U`.
   private static final Pattern OF_GRADES =
       Pattern.compile(
-          "(?!.*(change|chg|cdc|delta)).*(tier|grade|band|rating|rank|class|level|party|zone|variant|group|cohort)");
+          "(?!.*(change|chg|cdc|delta|dml|operation)).*"
+              + "(tier|grade|band|rating|rank|party|zone|cohort|(?<vague>class|level|variant|group))"
+              + "(code|cd|id|letter|name)?");
 
-  private static final Pattern YES_OR_NO = Pattern.compile("(?i)yes|no|true|false");
+  /// Spreadsheets write these in their user's language, and Access writes -1 for yes.
+  private static final Pattern YES =
+      Pattern.compile("(?iu)yes|true|wahr|waar|vrai|vero|verdad(ero|eiro)|ja|oui|s[iíì]|sim|-1");
+
+  private static final Pattern NO =
+      Pattern.compile("(?iu)no|false|falsch|onwaar|faux|falso|nein|nee|nej|non|n[aã]o");
+
+  private static final Pattern WORDS = Pattern.compile("\\D{2,}");
   private static final Pattern GAP =
       Pattern.compile("(?i)\\\\N|[(<#]?(null|n/?a)[)>]?|none|nil|unknown|undefined|pending|\\.");
   private static final Pattern OF_A_FLOAT = Pattern.compile("(?<=\\d)[.,]0+$|^(?i:nan)$");
@@ -41,13 +52,16 @@ public final class ChangeCodes {
     private final SortedSet<String> codes = new TreeSet<>();
     private final Flag flag;
     private final boolean hasGrades;
+    private final boolean isVague;
     private boolean hasOtherValues;
     private boolean isUnsorted;
     private String last = "";
     private long values;
 
     private Column(String name, Flag flag, Function<String, BadInput> refusal) {
-      hasGrades = OF_GRADES.matcher(Schema.plain(name)).matches();
+      Matcher grades = OF_GRADES.matcher(Schema.plain(name));
+      hasGrades = grades.matches();
+      isVague = hasGrades && grades.group("vague") != null;
       this.flag = flag;
       this.refusal = refusal;
     }
@@ -57,15 +71,16 @@ public final class ChangeCodes {
     }
 
     void note(String written) {
-      if (flag.isDeniedBy(written)) {
+      String value = isFlag() ? answerIn(written) : written;
+      if (flag.isDeniedBy(value)) {
         throw refusal.apply("says " + BadInput.quote(written));
       }
-      boolean isFlag = isFlag();
-      if (isFlag && !hasOtherValues && GAP.matcher(written).matches()) {
+      if (isFlag()
+          && !hasOtherValues
+          && (flag.isTelling() ? WORDS : GAP).matcher(value).matches()) {
         return;
       }
-      String value = isFlag && !hasOtherValues ? whole(written) : written;
-      hasOtherValues |= value.length() > 1 && !(isFlag && YES_OR_NO.matcher(value).matches());
+      hasOtherValues |= value.length() > 1;
       if (!hasOtherValues && !value.isEmpty()) {
         String code = String.valueOf(Character.toUpperCase(value.charAt(0)));
         isUnsorted |= !codes.add(code) && !code.equals(last);
@@ -78,7 +93,8 @@ public final class ChangeCodes {
 
     private void judge() {
       String all = String.join("", codes);
-      boolean marksChanges = !hasGrades && OF_CHANGES.matcher(all).matches();
+      boolean areGrades = hasGrades && !(isVague && (codes.contains("I") || codes.contains("U")));
+      boolean marksChanges = !areGrades && OF_CHANGES.matcher(all).matches();
       if (!hasOtherValues && (marksChanges || flag.endsSomeRow(all))) {
         throw refusal.apply(
             "has only %s, which may mark rows as %s"
@@ -86,6 +102,15 @@ public final class ChangeCodes {
                     String.join(", ", codes), codes.size() == 1 ? "deleted" : "added and deleted"));
       }
     }
+  }
+
+  /// `Y` or `N` for any word that means one of them.
+  private static String answerIn(String written) {
+    String value = whole(written);
+    if (value.length() < 2) {
+      return value;
+    }
+    return YES.matcher(value).matches() ? "Y" : NO.matcher(value).matches() ? "N" : value;
   }
 
   /// A whole number or a gap, as it was before pandas made floats of its column.

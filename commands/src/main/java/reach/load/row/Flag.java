@@ -11,6 +11,8 @@ enum Flag {
   /// Unlike `valid` or `present`, it is never a count, so each no speaks for itself.
   CONSENTS(".*[0FN].*"),
   ENDS(".*[1TY].*"),
+  /// A bare name such as `status`. It is as [#EITHER], but some words end their row.
+  STATE("(?=.*[0FN]).*[1TY].*"),
   /// The name does not tell which, so only a yes beside a no shows that some row has ended.
   EITHER("(?=.*[0FN]).*[1TY].*");
 
@@ -24,7 +26,9 @@ enum Flag {
               + "|(?<consents>(marketing|ads?|advertising|targeting|tracking|profiling|personali[sz]ation|sharing"
               + "|cookies?|gdpr|ccpa|tcf|user|customer|household|has|is){0,3}"
               + "(consent(ed)?|opt(ed)?in)(given|granted|status|state|(to|for)?(marketing|ads|advertising))?)"
-              + "|(?<ends>disabled|excluded?|ended|exited|left|dropped|cancell?ed|archived|revoked|void(ed)?))"
+              // `do_not_call` and `do_not_mail` are of other channels too.
+              + "|(?<ends>(ccpa|cpra)?(donot|dont)(sell|share|track|target)((or|and)?share)?(my)?(data|(personal)?info(rmation)?)?"
+              + "|limit(ed)?adtracking(enabled)?|disabled|excluded?|ended|exited|left|dropped|cancell?ed|archived|revoked|void(ed)?))"
               + "(flag|flg|ind|yn)?");
 
   /// Yes, no and unknown. Beside any other code they are grades or counts.
@@ -35,6 +39,9 @@ enum Flag {
       Pattern.compile(
           "(?i)(consent[ _-]?(status_)?)?(den(y|ied)|declined?|refused?|reject(ed)?|withdrawn|withheld)"
               + "|not?[ _-]?(consent(ed)?|given|granted|opted[ _-]?in)");
+
+  private static final Pattern END =
+      Pattern.compile("(?i)cancell?ed|terminated|disabled|excluded|withdrawn|void(ed)?");
 
   private final Pattern ending;
 
@@ -50,16 +57,22 @@ enum Flag {
     if (name.group("consents") != null) {
       return CONSENTS;
     }
-    return name.group("keeps") != null ? KEEPS : name.group("ends") != null ? ENDS : EITHER;
+    return name.group("keeps") != null ? KEEPS : name.group("ends") != null ? ENDS : STATE;
   }
 
   /// Whether a value is a word that ends its row, whatever the other rows say.
   boolean isDeniedBy(String value) {
     return switch (this) {
-      case CONSENTS -> NO.matcher(value).matches() || DENIAL.matcher(value).matches();
-      case KEEPS -> DENIAL.matcher(value).matches();
+      case CONSENTS -> NO.matcher(value).matches() || KEEPS.isDeniedBy(value);
+      case KEEPS -> DENIAL.matcher(value).matches() || STATE.isDeniedBy(value);
+      case STATE -> END.matcher(value).matches();
       case NONE, ENDS, EITHER -> false;
     };
+  }
+
+  /// Whether the name tells which answer ends a row, so that no other word hides that answer.
+  boolean isTelling() {
+    return this == KEEPS || this == CONSENTS || this == ENDS;
   }
 
   /// @param codes the distinct first characters of the column's values, in upper case and in order

@@ -10,7 +10,6 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
-import tools.jackson.databind.node.MissingNode;
 
 /// A JSON value in a column: a field of JSON Lines, or a cell of Parquet's JSON type. An integer is
 /// taken as it is written, so it keeps every digit.
@@ -83,7 +82,10 @@ public sealed interface JsonCell {
     return switch (parser.currentToken()) {
       case VALUE_STRING, VALUE_NUMBER_INT -> new Text(parser.getString());
       case VALUE_NULL -> new Text("");
-      case VALUE_NUMBER_FLOAT -> new NotIds("a floating-point number", MissingNode.getInstance());
+      case VALUE_NUMBER_FLOAT ->
+          new NotIds(
+              "a floating-point number",
+              JsonNodeFactory.instance.numberNode(parser.getDoubleValue()));
       case VALUE_TRUE, VALUE_FALSE ->
           new NotIds(
               "true or false", JsonNodeFactory.instance.booleanNode(parser.getBooleanValue()));

@@ -64,13 +64,14 @@ public final class OtherColumns {
   private static final int LONGEST_REMOVAL = 32;
   private static final String MAY_CHANGE = "may say that some pairs are removed or expire";
 
-  /// Text in quotes, as in JSON and Python, or a bare word between marks, as DuckDB and Athena
-  /// write it. A `:` or `=` after it makes it a name.
+  /// Text in quotes, as in JSON and Python, or a bare word or number between marks, as DuckDB and
+  /// Athena write it. A `:` or `=` after it makes it a name.
   private static final Pattern ITEM =
       Pattern.compile(
           "(?:\"(?<double>[^\"\\\\]*+(?:\\\\.[^\"\\\\]*+)*+)\""
               + "|(?<![\\p{L}&&[^ub]])'(?<single>[^'\\\\]*+(?:\\\\.[^'\\\\]*+)*+)'"
-              + "|(?<=[{\\[,:=])\\s*+(?<bare>\\p{L}[\\w-]*+)(?=\\s*+[,:=}\\]]))"
+              + "|(?<=[{\\[,:=])\\s*+(?<bare>\\p{L}[\\w-]*+)(?=\\s*+[,:=}\\]])"
+              + "|(?<=[:=])\\s*+(?<number>-?\\d[\\d.]*+)(?=\\s*+[,}]))"
               + "(?<names>\\s*+[:=])?");
 
   /// Text in quotes may be nested itself. This bounds how deep that is followed.
@@ -161,10 +162,15 @@ public final class OtherColumns {
 
   /// Checks once more a value that all rows share, if it matters only for an add.
   void checkFlag(int column, String value) {
-    ChangeCodes.Column seen = isWatched(column) ? codes.get(names.get(column)) : null;
-    if (seen != null && seen.isFlag()) {
+    if (isWatched(column) && watchesFlag(names.get(column))) {
       noteCode(names.get(column), value);
     }
+  }
+
+  /// Whether a column, or a path from [#checkField], is that of a flag.
+  public boolean watchesFlag(String path) {
+    ChangeCodes.Column seen = codes.get(path);
+    return seen != null && seen.isFlag();
   }
 
   /// Checks the name of a field inside a watched column.
@@ -259,7 +265,8 @@ public final class OtherColumns {
     Optional<String> field = Optional.of(path);
     for (Matcher item = ITEM.matcher(text); item.find(); ) {
       String quoted = item.group("double") != null ? item.group("double") : item.group("single");
-      String word = quoted != null ? quoted : item.group("bare");
+      String bare = item.group("bare") != null ? item.group("bare") : item.group("number");
+      String word = quoted != null ? quoted : bare;
       if (item.group("names") != null) {
         field = checkField(path, word);
       } else if (field.isPresent()) {

@@ -186,7 +186,7 @@ public final class JsonRows {
   }
 
   private static void check(OtherColumns others, String path, JsonNode node) {
-    if (node.isString() || node.isBoolean() || node.isInt()) {
+    if (node.isString() || node.isBoolean() || node.isNumber()) {
       others.checkValue(path, node.asString());
     } else if (node.isArray()) {
       node.forEach(item -> check(others, path, item));

@@ -32,6 +32,12 @@ public final class RateCard {
   private static final List<String> LISTING = List.of("segment", "size");
   private static final Pattern NAME = Pattern.compile("(segment)?name");
   private static final Pattern CPM = Pattern.compile("cpm(?:\\((\\p{Sc}|usd|eur|gbp)\\))?");
+
+  /// Those that are no words too, as `ALL` and `TOP` are.
+  private static final Pattern CURRENCY_CODE =
+      Pattern.compile(
+          "USD|EUR|GBP|JPY|CAD|AUD|NZD|CHF|CNY|INR|BRL|MXN|SEK|NOK|DKK|PLN|KRW|SGD|HKD|ZAR");
+
   private static final Pattern LIKE_PRICE = Pattern.compile("price|cpm|cmp|rate|cost");
   private static final Pattern LIKE_NAME = Pattern.compile("name|label|title");
 
@@ -51,6 +57,9 @@ public final class RateCard {
 
   /// A hash of each segment's details by a hash of its ID, if some column is ignored.
   private @Nullable Long2IntMap earlier;
+
+  /// A column with no name counts only once it has held something.
+  private boolean ignoresCells;
 
   private RateCard(Header header, @Nullable Boolean keepsApostrophes) {
     this.header = header;
@@ -96,6 +105,8 @@ public final class RateCard {
       card.checkOtherColumns(notes);
       sheet.readRows(
           card.header,
+          // A row of any segment, known or not, would give the one above it wrong details.
+          _ -> true,
           cells -> {
             try {
               sink.accept(card.row(cells));
@@ -158,9 +169,8 @@ public final class RateCard {
     if (!others.isEmpty()) {
       notes.accept("ignored the columns " + BadInput.quote(others));
     }
-    boolean hasUnnamed =
-        header.names().stream().limit(RowShape.filled(header.names())).anyMatch(String::isBlank);
-    if (hasUnnamed || !others.isEmpty()) {
+    ignoresCells = !others.isEmpty();
+    if (ignoresCells || header.names().stream().anyMatch(String::isBlank)) {
       earlier = new Long2IntOpenHashMap();
     }
   }
@@ -183,6 +193,9 @@ public final class RateCard {
     }
     for (int column = 0; column < cells.size(); column++) {
       unread.check(column, cells.get(column));
+      if (column < header.names().size() && header.names().get(column).isBlank()) {
+        noteUnnamed(cells.get(column).strip());
+      }
     }
     if (cpm != ABSENT
         && currency != ABSENT
@@ -203,6 +216,13 @@ public final class RateCard {
     return row;
   }
 
+  private void noteUnnamed(String cell) {
+    ignoresCells |= !cell.isEmpty();
+    if (cpm != ABSENT && CURRENCY_CODE.matcher(cell).matches()) {
+      var _ = prices.takeCurrency(cell);
+    }
+  }
+
   /// A column that is ignored may be a date or a region, and then the last row has no better claim.
   private void refuseSecondVersion(DetailCsv.Row row) {
     if (earlier == null) {
@@ -211,7 +231,7 @@ public final class RateCard {
     String id = new String(row.segment(), UTF_8);
     int details = Hashing.xxh3_64().hashCharsToInt(Arrays.toString(row.name()) + row.cpm());
     long key = Hashing.xxh3_64().hashBytesToLong(row.segment());
-    if (earlier.mergeInt(key, details, (first, _) -> first) != details) {
+    if (earlier.mergeInt(key, details, (first, _) -> first) != details && ignoresCells) {
       throw new BadInput(
           BadInput.quote(id)
               + " has other details above, and an ignored column may say which hold; keep only the current rows");

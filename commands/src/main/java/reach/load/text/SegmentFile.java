@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import reach.api.IdLimits;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -78,13 +80,18 @@ public final class SegmentFile {
   /// @param changes whether the segments are to be changed, so that no column may be ignored
   /// @param needsLineEnd whether to refuse a file that may be cut inside its last ID
   /// @param skipped is given what was taken for a title or a header
+  /// @param mayBeSegment whether the cluster may ever have had an ID
   public static List<Line> read(
-      Path file, boolean changes, boolean needsLineEnd, Consumer<List<String>> skipped) {
+      Path file,
+      boolean changes,
+      boolean needsLineEnd,
+      Consumer<List<String>> skipped,
+      Predicate<String> mayBeSegment) {
     List<Line> lines;
     try (var in = new LineEnd(Files.newInputStream(file))) {
       var sheet = new SegmentSheet(in);
       try {
-        lines = new SegmentFile(in).read(sheet, changes);
+        lines = new SegmentFile(in).read(sheet, changes, mayBeSegment);
         skipped.accept(sheet.skipped());
       } catch (BadInput e) {
         throw new Refusal(
@@ -106,7 +113,8 @@ public final class SegmentFile {
     return lines;
   }
 
-  private List<Line> read(SegmentSheet sheet, boolean changes) throws IOException {
+  private List<Line> read(SegmentSheet sheet, boolean changes, Predicate<String> mayBeSegment)
+      throws IOException {
     Optional<Header> found = sheet.header(SegmentFile::isNoId);
     if (found.isEmpty()) {
       sheet.readLines(this::addLine);
@@ -124,6 +132,10 @@ public final class SegmentFile {
     boolean isListing = LISTING.matcher(String.join(",", header.names())).lookingAt();
     sheet.readRows(
         header,
+        id ->
+            Stream.of(id, Apostrophes.unguarded(Ids.unpadded(id)))
+                .distinct()
+                .anyMatch(mayBeSegment),
         cells -> {
           header.checkWidth(cells);
           String id = cells.get(segment);

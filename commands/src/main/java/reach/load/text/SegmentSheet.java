@@ -3,6 +3,8 @@ package reach.load.text;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldModifier;
+import de.siegmar.fastcsv.reader.FieldModifiers;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -82,7 +84,8 @@ final class SegmentSheet {
     ///
     /// @param loosest the look of the sheet's IDs that is nearest to prose
     /// @param isTight whether no cell of the sheet starts with a space
-    private void checkIsOneRow(List<String> cells, Look loosest, boolean isTight) {
+    private void checkIsOneRow(
+        List<String> cells, Look loosest, boolean isTight, Predicate<String> matters) {
       String id = cells.get(Math.min(segment(), cells.size() - 1));
       Predicate<Look> mayBeId =
           look -> look.compareTo(loosest) <= 0 || look.compareTo(Look.of(id)) <= 0;
@@ -91,7 +94,8 @@ final class SegmentSheet {
         if (RowShape.swallowsRows(cell, column, RowShape.filled(names), delimiter)
             && (column == segment()
                 || (!(isTight && isProse(cell))
-                    && idsIfUnquoted(cells, column).map(Look::of).filter(mayBeId).count() > 1))) {
+                    && idsIfUnquoted(cells, column).map(Look::of).filter(mayBeId).count() > 1
+                    && hiddenIds(cells, column).anyMatch(matters)))) {
           throw new BadInput(
               "a quote opens %s, which seems to swallow the rows below it; put that cell in quotes, and double those inside it, or if it does span lines, join them"
                   .formatted(BadInput.quote(cell)));
@@ -109,6 +113,12 @@ final class SegmentSheet {
     /// Whether a space follows each delimiter in a cell, as it does a comma in a sentence.
     private boolean isProse(String cell) {
       return cell.replace(delimiter + " ", "").indexOf(delimiter) < 0;
+    }
+
+    /// Those of [#idsIfUnquoted] that are not the row's own.
+    private Stream<String> hiddenIds(List<String> cells, int column) {
+      String own = cells.get(Math.min(segment(), cells.size() - 1));
+      return idsIfUnquoted(cells, column).filter(id -> !id.equals(own));
     }
 
     /// The segments of the rows that there would be if one cell's quotes were ordinary text.
@@ -217,7 +227,10 @@ final class SegmentSheet {
   }
 
   /// Gives the cells of each row below the header, but for empty rows and repeats of the header.
-  void readRows(Header header, Consumer<List<String>> sink) throws IOException {
+  ///
+  /// @param matters whether it would do harm if a quoted cell hid a row with this segment
+  void readRows(Header header, Predicate<String> matters, Consumer<List<String>> sink)
+      throws IOException {
     boolean padded = header.isPadded();
     List<CsvRecord> sample =
         TextHeader.rows(start, header.delimiter, new ReadOptions()).stream()
@@ -236,11 +249,12 @@ final class SegmentSheet {
             .orElse(Look.WORDS);
     read(
         TextHeader.reader(header.delimiter, new ReadOptions()).trimWhitespacesAroundQuotes(padded),
+        new QuotesAfterSpace(),
         header.line,
         written -> {
           List<String> cells = padded ? written.stream().map(Ids::unpadded).toList() : written;
           if (!header.isRepeatedBy(cells)) {
-            header.checkIsOneRow(cells, loosest, isTight);
+            header.checkIsOneRow(cells, loosest, isTight, matters);
             sink.accept(cells);
           }
         });
@@ -250,7 +264,11 @@ final class SegmentSheet {
   void readLines(Consumer<String> sink) throws IOException {
     var unquoted = new ReadOptions();
     unquoted.quotes = false;
-    read(TextHeader.reader('\0', unquoted), 0, cells -> sink.accept(String.join("\0", cells)));
+    read(
+        TextHeader.reader('\0', unquoted),
+        FieldModifiers.NOP,
+        0,
+        cells -> sink.accept(String.join("\0", cells)));
   }
 
   /// Refuses what a decoder could not read.
@@ -261,11 +279,15 @@ final class SegmentSheet {
     return cell;
   }
 
-  private void read(CsvReader.CsvReaderBuilder reader, int headerLine, Consumer<List<String>> sink)
+  private void read(
+      CsvReader.CsvReaderBuilder reader,
+      FieldModifier cells,
+      int headerLine,
+      Consumer<List<String>> sink)
       throws IOException {
     var in = new SequenceInputStream(new ByteArrayInputStream(start), rest);
     try (CsvReader<CsvRecord> rows =
-        reader.maxBufferSize(2 * LONGEST_ROW).build(TextHeader.handler(LONGEST_ROW), in)) {
+        reader.maxBufferSize(2 * LONGEST_ROW).build(TextHeader.handler(LONGEST_ROW, cells), in)) {
       rows.skipLines(Math.max(0, headerLine - 1));
       for (CsvRecord row : rows) {
         line = row.getStartingLineNumber();

@@ -8,6 +8,8 @@ import de.siegmar.fastcsv.reader.CsvReader.CsvReaderBuilder;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.FieldModifier;
+import de.siegmar.fastcsv.reader.FieldModifiers;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -99,8 +101,16 @@ public record TextHeader(
 
   /// @param longest the most characters in a row
   static CsvRecordHandler handler(int longest) {
+    return handler(longest, FieldModifiers.NOP);
+  }
+
+  static CsvRecordHandler handler(int longest, FieldModifier cells) {
     return CsvRecordHandler.of(
-        row -> row.maxFields(longest).maxFieldSize(longest).maxRecordSize(longest));
+        row ->
+            row.maxFields(longest)
+                .maxFieldSize(longest)
+                .maxRecordSize(longest)
+                .fieldModifier(cells));
   }
 
   /// The rows that are not blank. A line that is not CSV is passed over, as it may be a title.

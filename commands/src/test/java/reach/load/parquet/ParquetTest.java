@@ -391,6 +391,18 @@ class ParquetTest {
     assertThat(Loaded.files(file).refusal()).contains("row 4001", "--ignore-column \"status\"");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true,false", "1,0", "chr(89),chr(78)"})
+  void consentMayBeAKeyOfAMap(String yes, String no) throws Exception {
+    String query =
+        "SELECT 'a' AS segment, i AS household, if(i = 7, NULL, MAP {'gap': NULL, 'owner': %2$s, 'consent': if(i < %3$d, %1$s, %2$s)}) AS properties FROM range(3000) t(i)";
+    Path sound = write(query.formatted(yes, no, 3000), ", ROW_GROUP_SIZE 2048");
+    assertThat(Loaded.file(sound).saved()).hasSize(3000);
+    Path bad = write(query.formatted(yes, no, 2999), ", ROW_GROUP_SIZE 2048");
+    assertThat(Loaded.file(bad).refusal()).contains("properties.consent");
+    assertThat(Loaded.file(bad, "--ignore-column=properties.consent").saved()).hasSize(3000);
+  }
+
   @Test
   void onlyRemovalsMayLackConsent() throws Exception {
     String query =

@@ -98,6 +98,9 @@ class RateCardTest {
           segment,name,cpm,yr~a,x,8,27~a,x,2,25   @ only the current rows
           ,segment,name,cpm~27,a,x,8~25,a,x,2     @ only the current rows
           segment,name,cpm,yr~a,x27,2.75,27~a,x26,2.85,26 @ only the current rows
+          segment,name,cpm,,~a,x,8,,27~a,x,2,,25  @ only the current rows
+          segment,name,cpm,size,~a,x,8,3,~a,x,2,3,25 @ only the current rows
+          segment,name,cpm,,~a,,2,,USD~b,,9,,JPY  @ one currency
           segment,name,price~a,x,1                @ may hold the cpm
           a,x,1~segment,name,cpm~b,x,1            @ header is below it
           segment,name,cpm~a,'18-22 Kia,1~b,24,1  @ --no-apostrophes
@@ -107,6 +110,20 @@ class RateCardTest {
           """)
   void aCardWithTwoReadingsIsRefusedWithItsCause(String card, String cause) throws IOException {
     assertThat(read(card)).contains(cause);
+  }
+
+  @Test
+  void aQuotedCellMayFollowASpace() throws IOException {
+    assertThat(read("segment,name,cpm~a, \"A b\", 2~b, \"55\"\" TV\" , \"3\"~"))
+        .isEqualTo("a>A b>2~b>55\" TV>3");
+    assertThat(read("segment,name,cpm~a,\" \"\"A b\"\"\",2~b, \"Big\" TVs,3~"))
+        .isEqualTo("a> \"A b\">2~b> \"Big\" TVs>3");
+  }
+
+  @Test
+  @ExpectedToFail("two stray quotes give the same bytes")
+  void aNameMayGoOnInALineThatIsJustLikeARow() throws IOException {
+    assertThat(read("segment,name~cars,\"Sources~web,app\"~")).startsWith("cars>Sources");
   }
 
   @Test

@@ -8,13 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SegmentFileTest {
   @TempDir Path folder;
   private final List<String> skipped = new ArrayList<>();
+  private Set<String> neverSegments = Set.of();
 
   @Test
   void aStrayQuoteHidesNoRows() {
@@ -49,10 +50,17 @@ class SegmentFileTest {
   }
 
   @Test
-  @ExpectedToFail("two stray quotes give the same bytes")
   void aQuotedCellMayGoOnInALineThatIsJustLikeARow() throws IOException {
+    neverSegments = Set.of("web");
     assertThat(read("segment,note\ncars,\"Sources\nweb,app\"\npets,x\n"))
         .containsExactly("cars", "pets");
+  }
+
+  @Test
+  void butNotInOneThatMayNameASegment() {
+    neverSegments = Set.of("web", " pets");
+    assertThatThrownBy(() -> read("segment,note\ncars,\"Sources\nweb,app\n pets,55\"\n"))
+        .hasMessageContaining("swallow the rows");
   }
 
   @Test
@@ -69,7 +77,8 @@ class SegmentFileTest {
 
   private List<String> read(String text) throws IOException {
     Path file = Files.writeString(folder.resolve("list"), text);
-    return SegmentFile.read(file, false, false, skipped::addAll).stream()
+    return SegmentFile.read(file, false, false, skipped::addAll, id -> !neverSegments.contains(id))
+        .stream()
         .map(SegmentFile.Line::written)
         .toList();
   }
