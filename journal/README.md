@@ -322,6 +322,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [`check` could not read a pod's volumes](bugs/check-cannot-run-in-a-pod.md)
 - [`check` failed on a disk that was mounted read-only](bugs/check-needs-a-writable-disk.md)
 - [`check` did not read `members/`](bugs/check-skips-members.md)
+- [A commit ignored the fields in its body](bugs/commit-ignores-its-body.md)
 - [A deletion missed a segment that a load got during its commit's turn](bugs/commit-in-its-turn-hides-a-new-segment.md)
 - [A file's counter was taken for a part of its time](bugs/counter-taken-for-minutes.md)
 - [A request that was cut off in its headers sometimes got 400](bugs/cut-headers-get-a-final-refusal.md)
@@ -376,6 +377,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [`init` waited for a forgotten voter, and not for a missing one](bugs/init-waits-for-the-wrong-voters.md)
 - [A voter that was still joining counted in the vote on the date](bugs/joining-voter-counts-for-the-date.md)
 - [The Kafka consumer never committed a backfill, and stopped at empty households](bugs/kafka-backfill-never-commits.md)
+- [A Kafka broker on an old disk made the consumer undo removals](bugs/kafka-broker-on-an-old-disk.md)
+- [The Kafka consumer stopped with advice that it could not follow, or with none](bugs/kafka-consumer-gives-no-remedy.md)
 - [A Kafka consumer replayed a mirror, or a topic whose offsets and folder were lost](bugs/kafka-consumer-replays-a-mirror.md)
 - [The Kafka consumer stopped for a second Kafka, and for an aborted change](bugs/kafka-consumer-stops-for-nothing.md)
 - [The Kafka consumer skipped messages after its topic was made again](bugs/kafka-offsets-outlive-their-messages.md)

@@ -16,6 +16,7 @@ import signal
 import sqlite3
 import sys
 import time
+import uuid
 import zlib
 
 import confluent_kafka as kafka
@@ -86,7 +87,8 @@ class Group:
 
     An offset's metadata has the topic's ID, and then the offset and digest of the last message that was read.
     Kafka drops the offsets with their topic, or after a week without members, and a mirror lacks them. So the cluster
-    keeps signs of the Kafkas that were read, and of some of their messages.
+    keeps signs of the Kafkas that were read, and of some of their messages. A broker's old disk takes the offsets back
+    with the topic, so it also keeps the offset and digest of each partition's last message.
     """
 
     def __init__(self, reach, options, cluster):
@@ -138,6 +140,24 @@ class Group:
         if messages:
             self.unsigned = [messages[0], messages[-1]]
             self.leave_signs()
+
+    def places_feed(self):
+        return sign_of(["places", self.name, self.topic_id])
+
+    def leave_places(self, places):
+        """Each is a partition's number, and then the rest of a trace, or one word to say that it has none."""
+        if places:
+            with contextlib.suppress(Refused):  # `leave_signs` logs that the cluster keeps none.
+                self.reach.leave_signs(self.places_feed(), ["-".join(map(str, place)) for place in places])
+
+    def note_saved(self, traces):
+        traces = {number: trace.split()[1:] for number, trace in traces.items() if trace}
+        self.leave_places([[number, *rest] for number, rest in traces.items() if rest])
+
+    def saved_traces(self, partitions):
+        places = (sign.split("-") for sign in self.reach.feed(self.places_feed())["signs"])
+        newest = {int(number): rest for number, *rest in places}
+        return {number: " ".join([self.topic_id, *newest[number]]) for number in partitions if len(newest.get(number, ())) == 2}
 
     def has_any(self, signs, lows):
         """Whether the topic has a message with one of these signs."""
@@ -205,7 +225,8 @@ class Group:
         places = self.committed(self.name)
         offsets = {each.partition: each.offset for each in places}
         traces = {each.partition: each.metadata for each in places}
-        if rewritten := {number: lows[number] for number in self.rewritten(traces)}:
+        lost = self.rewritten(traces) | self.rewritten(self.saved_traces(lows))
+        if rewritten := {number: lows[number] for number in lost}:
             cause = f"partition {min(rewritten)} has other messages than were read in it"
             self.accept("reset", rewritten, f"{cause}: the topic was made again, or a broker lost its last messages")
         if added := {number: 0 for number in lows if number not in offsets}:
@@ -252,6 +273,7 @@ class Group:
             stop(f"{cause}. To go on, run this once with --accept {kind}. Load any segments that it affects again.")
         self.require_no_members(self.name)
         self.commit(offsets)
+        self.leave_places([[number, uuid.uuid4().hex[:16]] for number in offsets])
         log(f"accepted that {cause}. Now start without --accept.")
         sys.exit()
 
@@ -405,6 +427,8 @@ class Copier:
                 # Only now, so that a crash repeats messages and never loses one.
                 lasts = {each.partition(): each for each in messages if not is_end(each)}
                 self.traces |= {number: self.group.trace_of(last) for number, last in lasts.items()}
+                if lasts:
+                    self.group.note_saved(self.traces)
                 self.commit({each.partition(): offset_after(each) for each in messages})
 
     def take_over(self, consumer, partitions):
@@ -428,14 +452,15 @@ class Copier:
         while rows:
             try:
                 marks = self.marks(messages)
-                receipt = self.reach.save(rows, marks, self.options.verbatim_ids, self.options.allow_segment, day)
+                options = self.options
+                receipt = self.reach.save(rows, marks, options.verbatim_ids, options.allow_segment, day, options.many_segments)
                 if receipt["expired"]:
                     log(f"dropped {receipt['expired']} adds that have expired: their messages' times are {day} or earlier")
                 return
             except Refused as refusal:
                 # Rows outside the token's prefixes get 403. The token may be the wrong one.
                 if refusal.status != 400 or not refusal.bad_rows:
-                    stop(f"Reach refused a batch: {refusal}")
+                    stop(f"Reach refused a batch: {refusal}".replace("many_segments=true to the request", "--many-segments here"))
                 for bad in reversed(refusal.bad_rows):
                     log(f"skipped {rows.pop(bad['line'] - 2)}: {bad['detail']}")  # Line 1 is the header.
 
@@ -570,6 +595,7 @@ def read_options():
     parser.add_argument("--key-case", choices=["lower", "upper", "any"], default="lower", help="of digests in keys")
     parser.add_argument("--unordered", action="store_true", help="take one pair's changes from several partitions")
     parser.add_argument("--allow-segment", metavar="ID", action="append", default=[], help="it is meant, as NA may be")
+    parser.add_argument("--many-segments", action="store_true", help="they are meant, though the columns look swapped")
     parser.add_argument("--verbatim-ids", action="store_true", help="save every ID as it is written")
     return parser.parse_args()
 
@@ -586,6 +612,8 @@ if __name__ == "__main__":
                 copier.run()
         except kafka.KafkaException as error:
             log(f"starting again from the committed offsets: {error}")
+        except OSError as error:
+            stop(f"{error}. Start it again once that is mended.")
         finally:
             group.consumer.close()
         time.sleep(1)

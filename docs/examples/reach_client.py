@@ -1,6 +1,7 @@
 """A small client for Reach. Run it to load some pairs and plan: reach_client.py CLUSTER_FOLDER"""
 
 import collections
+import contextlib
 import csv
 import http.client
 import io
@@ -33,6 +34,8 @@ def answer_to(request, timeout):
             return json.load(answer)
     except urllib.error.HTTPError as error:
         if error.code == 429 or error.code >= 500:
+            with contextlib.suppress(OSError, http.client.HTTPException, ValueError, LookupError, TypeError):
+                error.msg = json.load(error)["detail"]  # A proxy's answer has none.
             raise
         raise Refused(error.code, json.load(error)) from None
 
@@ -56,22 +59,24 @@ class Reach:
         """The cluster's count of changes, by which a fence says when a change was sent."""
         return self.fence()["mark"]
 
-    def ingest(self, rows, marks=None, verbatim_ids=False, allow_segments=(), day=None):
+    def ingest(self, rows, marks=None, verbatim_ids=False, allow_segments=(), day=None, many_segments=False):
         """Like `save`, and returns only the snapshot."""
-        return self.save(rows, marks, verbatim_ids, allow_segments, day)["snapshot"]
+        return self.save(rows, marks, verbatim_ids, allow_segments, day, many_segments)["snapshot"]
 
-    def save(self, rows, marks=None, verbatim_ids=False, allow_segments=(), day=None):
+    def save(self, rows, marks=None, verbatim_ids=False, allow_segments=(), day=None, many_segments=False):
         """Saves (segment, household, op) rows, whole or not at all. The answer has the snapshot and expired.
 
         `marks` gives the mark for each attempt. By default each is read just before it.
         `allow_segments` are meant as written, though they look like mistakes, as "NA" does.
         `day` is the date in UTC from which they expire. By default it is today.
+        `many_segments` says that new segments are meant, though the columns look swapped.
         """
         body = io.StringIO()
         csv.writer(body).writerows([("segment", "household", "op"), *rows])
         query = [("verbatim_ids", "true")] if verbatim_ids else []
         query += [("allow_segment", segment) for segment in allow_segments]
         query += [("day", day)] if day else []
+        query += [("many_segments", "true")] if many_segments else []
         path = "/v1/batches" + ("?" + urllib.parse.urlencode(query) if query else "")
         return self.change(path, body.getvalue(), {"Content-Type": "text/csv"}, marks)
 

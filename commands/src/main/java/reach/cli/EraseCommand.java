@@ -82,6 +82,7 @@ public final class EraseCommand implements Callable<Integer> {
   private final Spool withTwins = new Spool();
 
   private volatile boolean hasBase64;
+  private volatile boolean hasOtherThanBase64;
 
   /// Whether the shards never said if some digests have pairs in another encoding.
   private boolean twinsAreUnknown;
@@ -194,10 +195,8 @@ public final class EraseCommand implements Callable<Integer> {
           "the cluster may still have these digests in another encoding, such as hexadecimal in place of Base64; repeat the command once the shards answer");
       return Terminal.FAILED;
     }
-    if (sought.get() == 0
-        || found.get() > 0
-        || allowUnknown
-        || (erasedBefore.get() > 0 && !hasForeignForm(client))) {
+    boolean foundNobody = sought.get() > 0 && erasedBefore.get() == 0;
+    if (found.get() > 0 || allowUnknown || (!foundNobody && !hasForeignForm(client))) {
       return 0;
     }
     Terminal.error(
@@ -205,9 +204,9 @@ public final class EraseCommand implements Callable<Integer> {
     return Terminal.FAILED;
   }
 
-  /// The cluster does not remember whether an erased household had pairs. So a repeat passes,
-  /// unless it is all addresses, or digests of another length, and the cluster's households are
-  /// hashed.
+  /// The cluster does not remember whether an erased household had pairs. So a repeat passes, as
+  /// does a list that the shards did not count, unless it is all addresses, or digests of another
+  /// length, and the cluster's households are hashed.
   private boolean hasForeignForm(ReachClient client) {
     if (forms.contains(OTHER_FORM)) {
       return false;
@@ -218,8 +217,9 @@ public final class EraseCommand implements Callable<Integer> {
         && forms.stream().noneMatch(settings::lists);
   }
 
+  /// Only the shards know the alphabet and padding of the cluster's Base64.
   private boolean mayHaveForeignEncoding(DigestSettings settings) {
-    return (hasBase64 && hasHashes(settings))
+    return (hasBase64 && (!hasOtherThanBase64 || hasHashes(settings)))
         || forms.stream().anyMatch(form -> DigestCases.isHashLength(form) && !settings.lists(form));
   }
 
@@ -248,6 +248,9 @@ public final class EraseCommand implements Callable<Integer> {
       boolean inBase64 = some.stream().anyMatch(IdRules::mayBeBase64Digest);
       if (inBase64) {
         hasBase64 = true;
+      }
+      if (!some.stream().allMatch(IdRules::mayBeBase64Digest)) {
+        hasOtherThanBase64 = true;
       }
       boolean hasDigests = inBase64 || some.stream().anyMatch(IdRules::isHexDigest);
       int twins = requireNonNullElse(erasure.inOtherEncoding(), 0);

@@ -597,6 +597,21 @@ class CommandsTest {
   }
 
   @Test
+  void nothingThatTheShardsDidNotCountPassesForAnErasureInAFormThatMayBeForeign()
+      throws IOException {
+    String answer =
+        "{\"erasure\":\"e\",\"snapshot\":9,\"found\":null,\"lengths\":[#],\"other_lengths\":\"lower\"}";
+    String hashed = answer.replace("#", "{\"length\":64,\"case\":\"lower\"}");
+    String plain = answer.replace("#", "");
+    Path list = Files.writeString(folder.resolve("a.csv"), "ann@example.com\n");
+    assertThat(run(new EraseCommand(), 200, hashed, list.toString()).err())
+        .contains("cluster's form");
+    assertThat(run(new EraseCommand(), 200, plain, list.toString()).code()).isZero();
+    Files.writeString(list, "q6urq6urq6urq6urq6urqw\n");
+    assertThat(run(new EraseCommand(), 200, plain, list.toString()).err()).contains("repeat");
+  }
+
+  @Test
   void anErasureSucceedsIfTheOtherEncodingIsGoneByItsEnd() throws IOException {
     String answer = "{\"erasure\":\"e\",\"snapshot\":9,\"found\":1#}";
     var asked = new AtomicInteger();

@@ -10,7 +10,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +37,7 @@ import reach.manifest.client.Administration;
 /// change is made through here, so that all its copies end alike. Not thread-safe.
 final class Idempotency {
   private static final Pattern KEY = Pattern.compile("[ -~]{1,255}");
+  private static final Pattern JSON_FIELD = Pattern.compile("\\s*\\{\\s*\"");
 
   private static final Set<Reason> RECHECKED =
       Set.of(Reason.CONFLICT, Reason.TOO_LARGE, Reason.SNAPSHOT_EXPIRED, Reason.FUTURE_SNAPSHOT);
@@ -121,10 +121,12 @@ final class Idempotency {
         json -> JsonBody.read(digesting(json), shape, exchange.caller().scope(), _ -> {}));
   }
 
-  /// For a request whose body, if it has one, says nothing.
+  /// For a request that has no fields. One that is sent is refused, as its sender may rely on it.
   void skipBody() throws IOException {
-    exchange.read(
-        Limits.CONTROL_BYTES, body -> digesting(body).transferTo(OutputStream.nullOutputStream()));
+    byte[] body = exchange.read(Limits.CONTROL_BYTES, in -> digesting(in).readAllBytes());
+    require(
+        !JSON_FIELD.matcher(new String(body, UTF_8)).lookingAt(),
+        "this request takes no field in its body");
   }
 
   /// Call it, and all that follows, once the whole body has been read.

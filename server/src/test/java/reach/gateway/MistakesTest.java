@@ -13,6 +13,15 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /// Mistakes that look like a request that somebody may mean.
 class MistakesTest extends WithGateway {
   @Test
+  void aCommitWithAFieldIsRefused() {
+    String load =
+        json(server.post("/v1/loads", "{\"mode\": \"replace\"}"), 200).get("load").asString();
+    String commit = "/v1/loads/" + load + "/commit";
+    assertThat(problem(server.post(commit, "{\"dry_run\": true}"), 400)).contains("no field");
+    json(server.post(commit, "{}"), 200);
+  }
+
+  @Test
   void aSecondHeaderIsNoPair() {
     for (String header : List.of("segment,household", "household,segment")) {
       assertThat(problem(server.upload("segment,household\na,h1\n" + header + "\nb,h2\n"), 400))

@@ -498,6 +498,36 @@ class KafkaConsumerIT extends WithCluster {
     assertThat(committed()).isEqualTo("2");
   }
 
+  @Test
+  void aBrokerWhoseOffsetsGoBackWithItsTopicUndoesNoRemoval() throws Exception {
+    publish(0, message("t", "a", "add"));
+    copyThrough("1");
+    String oldOffsets = Files.readString(offsets());
+    publish(0, message("t", "b", "add"), message("t", "b", "remove"));
+    copyThrough("3");
+    Files.writeString(offsets(), oldOffsets);
+    copyThrough("3");
+
+    Files.writeString(offsets(), oldOffsets);
+    rewrite(message("t", "a", "add"), message("t", "b", "add"));
+    assertThat(refusal()).contains("other messages than were read", "--accept reset");
+    assertThat(count("t")).isEqualTo(1);
+    accept("reset");
+    copyThrough("2");
+  }
+
+  @Test
+  void columnsThatOnlyLookSwappedAreSavedOnRequest() throws Exception {
+    publish(
+        0,
+        IntStream.range(0, 3000)
+            .mapToObj(
+                number -> message(new UUID(-1, number).toString(), "us/" + number % 500, "add"))
+            .toArray(String[]::new));
+    assertThat(refusal()).contains("--many-segments");
+    copyThrough("3000", "--many-segments");
+  }
+
   private void useTokenFor(String... prefixes) throws Exception {
     String name = "feed" + consumers.size();
     try (ReachClient client = client()) {

@@ -61,7 +61,10 @@ final class BucketListing {
           .forEach(listed::add);
     }
     if (!entries.containsKey(key)) {
-      add(object.orElseThrow(() -> S3Errors.because("S3 has no such object or folder")));
+      add(
+          object.orElseThrow(
+              () ->
+                  S3Errors.because("S3 has no such object or folder, or the keys may not get it")));
     }
   }
 

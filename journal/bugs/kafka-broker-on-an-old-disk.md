@@ -1,0 +1,13 @@
+# A Kafka broker on an old disk made the consumer undo removals
+
+**Found by** an independent test of the clients and connectors.
+
+**How it showed.** A lone broker returned on a copy of its disk. The consumer read 1,010 adds again, whose 990 removals the topic had lost, and went on.
+
+**Cause.** The last message was noted only in the group's offsets, which went back with the topic.
+
+**Fix.** After each save, the consumer leaves the offset and digest of each partition's last message as a sign in the cluster. Every start checks those too, and `--accept` clears them. Offsets that an operator sets back stop nothing, since the topic still has that message.
+
+**Cost.** One more request for each poll, and a fourth feed for each group. It works only from `reach upgrade` on, and for the 256 newest signs.
+
+**Test.** `KafkaConsumerIT.aBrokerWhoseOffsetsGoBackWithItsTopicUndoesNoRemoval`.
