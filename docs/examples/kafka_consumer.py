@@ -401,6 +401,7 @@ class Copier:
         self.partition_count = group.prepare()
         self.next_offsets = {}  # Of this member's partitions.
         self.traces = {}  # The metadata of their committed offsets.
+        self.unchecked = []  # Those that another consumer may have read further than their offsets show.
         # A mark that was read before any other consumer could take its partitions.
         self.mark = self.read_mark()
         self.backlog = Backlog(group) if self.partition_count > 1 and not options.unordered else None
@@ -435,8 +436,12 @@ class Copier:
         places = checked(consumer.committed(partitions, timeout=60)) if partitions else []
         self.next_offsets = {each.partition: each.offset for each in places}
         self.traces = {each.partition: each.metadata for each in places}
+        self.unchecked = list(self.traces)
 
     def save(self, messages):
+        if self.unchecked and self.group.rewritten(self.group.saved_traces(self.unchecked)):
+            raise kafka.KafkaException("a partition has lost messages that were saved")
+        self.unchecked = []
         # After every poll, since a broker may have lost its last messages, and given their offsets to others.
         if self.group.rewritten({each.partition(): self.traces.get(each.partition()) for each in messages}):
             raise kafka.KafkaException("a partition has other messages than were read in it")

@@ -14,6 +14,8 @@
 | a Parquet map with the key `consent` | Keys and values were read apart. | A row group that has such a key is read again, with both. |
 | `I`, `U` and `D` under `record_class` | The name passed for that of a grade. | A vague name explains only other letters. `tier_code`, which was refused, now counts as a grade. |
 
+**Failed try.** A suffix such as `_cd` was at first allowed after vague names too, so the log `op_group_cd` loaded. And one `9` hid every yes of `do_not_sell`, each of which is now refused by itself.
+
 **Cost.** A segment of cancelled orders whose column is named just `status` needs `--ignore-column`.
 
 **Tests.** `ExportsTest.soHaveOtherEndings` and the three after it, and `ParquetTest.consentMayBeAKeyOfAMap`.

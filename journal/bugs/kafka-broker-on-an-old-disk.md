@@ -8,6 +8,8 @@
 
 **Fix.** After each save, the consumer leaves the offset and digest of each partition's last message as a sign in the cluster. Every start checks those too, and `--accept` clears them. Offsets that an operator sets back stop nothing, since the topic still has that message.
 
+**Failed try.** At first only a start read the signs. A second test showed that a standby then took the partition over and replayed it. They are now read after each rebalance too.
+
 **Cost.** One more request for each poll, and a fourth feed for each group. It works only from `reach upgrade` on, and for the 256 newest signs.
 
 **Test.** `KafkaConsumerIT.aBrokerWhoseOffsetsGoBackWithItsTopicUndoesNoRemoval`.

@@ -605,7 +605,7 @@ class CommandsTest {
     String plain = answer.replace("#", "");
     Path list = Files.writeString(folder.resolve("a.csv"), "ann@example.com\n");
     assertThat(run(new EraseCommand(), 200, hashed, list.toString()).err())
-        .contains("cluster's form");
+        .contains("perhaps no pair", "cluster's form");
     assertThat(run(new EraseCommand(), 200, plain, list.toString()).code()).isZero();
     Files.writeString(list, "q6urq6urq6urq6urq6urqw\n");
     assertThat(run(new EraseCommand(), 200, plain, list.toString()).err()).contains("repeat");

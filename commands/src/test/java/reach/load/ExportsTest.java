@@ -288,6 +288,7 @@ class ExportsTest {
     "do_not_sell,true,false",
     "DoNotSellOrShare,1,0",
     "limit_ad_tracking,Y,N",
+    "do_not_sell,1,9",
     "status,Cancelled,active",
     "consent,FALSCH,WAHR",
     "consent,non,oui",
@@ -323,6 +324,8 @@ class ExportsTest {
   void aVagueNameDoesNotExplainALogOfChanges() {
     assertThat(Loaded.text("segment,household,record_class\na,h1,I\na,h2,U\na,h3,D\n").refusal())
         .contains("record_class");
+    assertThat(Loaded.text("segment,household,op_group_cd\na,h1,A\na,h2,D\n").refusal())
+        .contains("op_group_cd");
   }
 
   @ParameterizedTest

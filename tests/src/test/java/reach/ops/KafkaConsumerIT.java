@@ -508,9 +508,15 @@ class KafkaConsumerIT extends WithCluster {
     Files.writeString(offsets(), oldOffsets);
     copyThrough("3");
 
+    Path standby = Files.createFile(temp.resolve("standby"));
+    Path member = temp.resolve("members/reach." + cluster);
+    Files.deleteIfExists(member);
+    Process waiting = consumer(gateway);
+    await().atMost(WAIT).until(() -> Files.exists(member));
     Files.writeString(offsets(), oldOffsets);
     rewrite(message("t", "a", "add"), message("t", "b", "add"));
-    assertThat(refusal()).contains("other messages than were read", "--accept reset");
+    Files.delete(standby);
+    assertThat(refusalOf(waiting)).contains("other messages than were read", "--accept reset");
     assertThat(count("t")).isEqualTo(1);
     accept("reset");
     copyThrough("2");

@@ -22,8 +22,8 @@ public final class ChangeCodes {
   private static final Pattern OF_GRADES =
       Pattern.compile(
           "(?!.*(change|chg|cdc|delta|dml|operation)).*"
-              + "(tier|grade|band|rating|rank|party|zone|cohort|(?<vague>class|level|variant|group))"
-              + "(code|cd|id|letter|name)?");
+              + "((tier|grade|band|rating|rank|party|zone|cohort)(code|cd|id|letter|name)?"
+              + "|(?<vague>class|level|variant|group))");
 
   /// Spreadsheets write these in their user's language, and Access writes -1 for yes.
   private static final Pattern YES =

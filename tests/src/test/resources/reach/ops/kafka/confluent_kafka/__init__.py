@@ -8,6 +8,7 @@ id             the topic's ID
 policy         the topic's cleanup.policy
 offsets/GROUP  a line for each partition: its offset, and after a space any metadata
 elsewhere      the partitions that a paused member has
+standby        while it exists, a member that joins waits for its partitions
 members/GROUP  the process that joined last. It has every other partition, and only it can commit.
 """
 
@@ -75,6 +76,8 @@ class Consumer:
     def subscribe(self, topics, on_assign):
         self.member.write_text(str(os.getpid()))
         self.joined = True
+        while (self.folder / "standby").exists():
+            time.sleep(0.05)
         own = [number for number in self.numbers() if str(number) not in read(self.folder / "elsewhere").split()]
         partitions = self.committed([TopicPartition(topics[0], number) for number in own])
         self.assign(partitions)
