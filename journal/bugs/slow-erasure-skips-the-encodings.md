@@ -10,7 +10,7 @@
 
 **A second test** still got exit 0, for addresses or MD5 in a cluster of SHA-256, and for unpadded Base64 in one of padded. A list with no count skipped the check of its form, and the settings do not show Base64's padding. The form is now checked. A list that is all Base64 exits with 1 if the shards never answer, even a sound one, though its erasure holds (`nothingThatTheShardsDidNotCountPassesForAnErasureInAFormThatMayBeForeign`).
 
-So does a sound list of addresses for a cluster that has digests too, unless `--allow-unknown` is given. Its message then says only that perhaps no pair was taken out.
+So does a sound list of addresses for a cluster that has digests too, unless `--allow-unknown` is given. Its message says that the outcome is not known. A repeat cannot tell either, since the pairs are gone by then, so `anUncountedErasureOfAddressesSucceedsWhereTheClusterHasDigestsToo` is expected to fail.
 
 **Cost.** With a group away, an erasure of digests takes effect at once, and the command ends 30 s later than before.
 

@@ -200,8 +200,8 @@ public final class EraseCommand implements Callable<Integer> {
       return 0;
     }
     Terminal.error(
-        (uncounted.get() > 0 ? "perhaps " : "")
-            + "no pair was taken out, though these IDs are now barred. Check that they have the cluster's form, such as SHA-256 digests in place of addresses, or pass --allow-unknown");
+        (uncounted.get() > 0 ? "it is not known whether any" : "no")
+            + " pair was taken out, though these IDs are now barred. Check that they have the cluster's form, such as SHA-256 digests in place of addresses, or pass --allow-unknown");
     return Terminal.FAILED;
   }
 

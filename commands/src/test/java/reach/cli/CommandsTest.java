@@ -605,10 +605,19 @@ class CommandsTest {
     String plain = answer.replace("#", "");
     Path list = Files.writeString(folder.resolve("a.csv"), "ann@example.com\n");
     assertThat(run(new EraseCommand(), 200, hashed, list.toString()).err())
-        .contains("perhaps no pair", "cluster's form");
+        .contains("not known whether", "cluster's form");
     assertThat(run(new EraseCommand(), 200, plain, list.toString()).code()).isZero();
     Files.writeString(list, "q6urq6urq6urq6urq6urqw\n");
     assertThat(run(new EraseCommand(), 200, plain, list.toString()).err()).contains("repeat");
+  }
+
+  @Test
+  @ExpectedToFail("with no count, a right list and a wrong one get the same answers")
+  void anUncountedErasureOfAddressesSucceedsWhereTheClusterHasDigestsToo() throws IOException {
+    String answer =
+        "{\"erasure\":\"e\",\"snapshot\":9,\"found\":null,\"lengths\":[{\"length\":64,\"case\":\"lower\"}],\"other_lengths\":\"lower\"}";
+    Path list = Files.writeString(folder.resolve("a.csv"), "ann@example.com\n");
+    assertThat(run(new EraseCommand(), 200, answer, list.toString()).code()).isZero();
   }
 
   @Test
