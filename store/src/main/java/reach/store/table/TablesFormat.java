@@ -237,10 +237,25 @@ public final class TablesFormat {
       Optional<Glimpse> seen = glimpse(frame, at).filter(Glimpse::countsAgree);
       if (seen.isPresent()) {
         found.add(seen.get());
-        at = seen.get().degreesAt();
+        at = lastByteOf(seen.get(), frame);
       }
     }
     return found;
+  }
+
+  /// Degrees can look like the start of a bucket, which would hide the real ones after it. So they
+  /// are passed over, if another bucket begins just where they end.
+  private static int lastByteOf(Glimpse seen, byte[] frame) {
+    try {
+      var in = new WireReader(Arrays.copyOfRange(frame, seen.degreesAt(), frame.length));
+      int[] _ = in.readPacked();
+      int end = seen.degreesAt() + in.position();
+      return glimpse(frame, end).filter(Glimpse::countsAgree).isPresent()
+          ? end - 1
+          : seen.degreesAt();
+    } catch (Refusal | IndexOutOfBoundsException _) {
+      return seen.degreesAt();
+    }
   }
 
   /// The bucket that seems to begin at an offset of a damaged frame.
