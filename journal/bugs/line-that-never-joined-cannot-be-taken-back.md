@@ -10,6 +10,9 @@ With the role `catalog`, `configure` also refused to drop the line.
 **Fix.** After a 404, `forget --dir` drops a node that the folder has as added and `status` does not list. The second check is for a 404 from a proxy.
 
 **Not chosen.** The catalog could forget names that it never had. That would also keep the node from joining later, but every mistyped `forget` would then succeed.
-So a folder that is started after all joins, and is missing from `cluster.json`. The command says not to start it.
+So a node that runs, or is started after all, can still join, and is missing from `cluster.json` until its line is configured again. The command says to stop it.
+
+**Failed try.** The first fix marked the node as forgotten in the folder. An independent test added the line again: the node joined and served, but stayed off `cluster.json` for good.
+Now it leaves the blueprint, and its `node.json` is deleted, so that the line can come again with any roles. A cluster of `up` keeps the mark, since its names go by place.
 
 **Test.** `RetireTest`.

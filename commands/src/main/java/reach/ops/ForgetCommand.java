@@ -38,7 +38,7 @@ public final class ForgetCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterFolder folder = ownFolder();
-    String result = "is forgotten";
+    boolean joined = true;
     try (ReachClient client = connection.open()) {
       try {
         client.forget(name);
@@ -48,12 +48,16 @@ public final class ForgetCommand implements Callable<Integer> {
             || !hasNotJoined(folder, client)) {
           throw refusal;
         }
-        result = "has not joined, and is now off cluster.json. Do not start its folder";
+        joined = false;
       }
     }
     if (folder != null) {
-      dropFrom(folder);
+      dropFrom(folder, joined);
     }
+    String result =
+        joined
+            ? "is forgotten"
+            : "has not joined, and is now off cluster.json. Stop it if it runs, or it may still join";
     spec.commandLine().getOut().printf("%s %s.%n", name, result);
     return 0;
   }
@@ -72,12 +76,18 @@ public final class ForgetCommand implements Callable<Integer> {
         && StatusCommand.fetch(client).nodes().stream().noneMatch(node -> node.name().equals(name));
   }
 
-  private void dropFrom(ClusterFolder folder) throws IOException, InterruptedException {
+  private void dropFrom(ClusterFolder folder, boolean joined)
+      throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
       Blueprint blueprint = folder.blueprint();
       for (Member member : blueprint.members()) {
         if (member.name().equals(name)) {
-          folder.forget(blueprint, member);
+          // `up` names nodes by their place in the blueprint, so none may leave it.
+          if (joined || blueprint.local()) {
+            folder.forget(blueprint, member);
+          } else {
+            folder.takeBack(blueprint, member);
+          }
           ProcessHandle process =
               NodeProcesses.running().get(NodeProcesses.real(folder.node(member)));
           if (blueprint.local() && process != null) {

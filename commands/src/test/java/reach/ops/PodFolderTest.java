@@ -19,7 +19,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.cluster.Credentials;
+import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.ops.deploy.ClusterFolder;
 import reach.ops.deploy.PodFolder;
 
 class PodFolderTest {
@@ -61,6 +63,24 @@ class PodFolderTest {
     configure(FIRST, "--reissue-days", "365").succeeded();
 
     assertThat(options).hasContent("-Xmx6g");
+  }
+
+  @Test
+  void aPodWhoseLineChangedIsTheNewNodeOnceTheOldIsForgotten() throws IOException {
+    String corrected = FIRST + "store-0.nodes.ads.svc shard\n";
+    configure(FIRST + "store-0.node.ads.svc shard\n", "--kubernetes").succeeded();
+    configure(corrected).succeeded();
+    Files.createDirectory(temp.resolve("data"));
+    var pods = new PodFolder(temp.resolve("prod/pods"));
+    Member old = pods.configOf("store-0", temp, "0.0.0.0").self();
+    assertThat(old.host()).isEqualTo("store-0.node.ads.svc");
+
+    ClusterFolder folder = ClusterFolder.existing(temp.resolve("prod"));
+    folder.forget(folder.blueprint(), old);
+    configure(corrected).succeeded();
+
+    assertThat(pods.configOf("store-0", temp, "0.0.0.0").self().host())
+        .isEqualTo("store-0.nodes.ads.svc");
   }
 
   @Test

@@ -17,7 +17,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.base.Json;
+import reach.cluster.Role;
 import reach.manifest.ClusterStatus;
+import reach.node.NodeFile;
 
 /// `drain` and `forget`, for a node that the cluster does not have.
 class RetireTest {
@@ -53,6 +55,19 @@ class RetireTest {
 
     configure(FOUNDER).succeeded();
     assertThat(temp.resolve("prod/cluster.json")).content().doesNotContain(ADDED);
+  }
+
+  @Test
+  void itsLineMayComeAgainWithOtherRoles() throws IOException {
+    answer("/v1/nodes", 404, NO_SUCH_NODE);
+    haveMembers("127.0.0.1");
+    run("forget", ADDED).succeeded();
+
+    configure(FOUNDER + ADDED + " gateway\n").succeeded();
+
+    assertThat(temp.resolve("prod/cluster.json")).content().contains(ADDED);
+    assertThat(NodeFile.load(temp.resolve("prod/nodes").resolve(ADDED)).self().roles())
+        .containsExactly(Role.GATEWAY);
   }
 
   @Test

@@ -57,6 +57,14 @@ public record Blueprint(
   }
 
   public Blueprint with(List<Member> newcomers) {
+    return withAdded(Stream.concat(added.stream(), newcomers.stream()).toList());
+  }
+
+  public Blueprint without(Member newcomer) {
+    return withAdded(added.stream().filter(member -> !member.equals(newcomer)).toList());
+  }
+
+  private Blueprint withAdded(List<Member> all) {
     return new Blueprint(
         version,
         clusterId,
@@ -68,7 +76,7 @@ public record Blueprint(
         deadSeconds,
         javaOptions,
         founders,
-        Stream.concat(added.stream(), newcomers.stream()).toList());
+        all);
   }
 
   /// The addresses that serve the HTTP interface.

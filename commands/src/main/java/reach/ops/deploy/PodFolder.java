@@ -10,12 +10,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import reach.base.Json;
 import reach.cluster.Authority;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
@@ -34,6 +34,7 @@ public record PodFolder(Path dir) {
   public static final String NAME = "pods";
 
   private static final String BLUEPRINT = "blueprint.json";
+  private static final String LISTING = "cluster.json";
 
   /// The parts of a pod's lasting host name.
   ///
@@ -88,7 +89,7 @@ public record PodFolder(Path dir) {
     List<String> hosts =
         blueprint.members().stream().map(Pod::of).flatMap(Pod::certifiedHosts).toList();
     Authority.load(cluster).issue(NAME, hosts, dir, certificateLifetime);
-    for (String name : List.of(BLUEPRINT, "cluster.json")) {
+    for (String name : List.of(BLUEPRINT, LISTING)) {
       OwnFiles.write(dir.resolve(name), Files.readString(cluster.resolve(name)));
     }
     Map<String, String> options = new TreeMap<>();
@@ -108,17 +109,17 @@ public record PodFolder(Path dir) {
   /// @param volumes where the pod's own `data` and `members` are mounted
   public NodeConfig configOf(String pod, Path volumes, String bind) throws IOException {
     Blueprint blueprint = Blueprint.read(dir.resolve(BLUEPRINT));
-    Optional<Member> self =
-        blueprint.members().stream().filter(member -> Pod.of(member).name.equals(pod)).findAny();
+    List<Member> named =
+        blueprint.members().stream().filter(member -> Pod.of(member).name.equals(pod)).toList();
     require(
-        self.isPresent(),
+        !named.isEmpty(),
         "the cluster has no pod %s; add its line to the list, run `configure` again, and update the Secret"
             .formatted(pod));
     Path data = volumes.toAbsolutePath().resolve(ClusterFolder.DATA);
     require(Files.isDirectory(data), "no volume is mounted at " + data);
     return new NodeConfig(
         blueprint.clusterId(),
-        self.orElseThrow(),
+        named.size() == 1 ? named.getFirst() : firstListed(named),
         blueprint.founders(),
         blueprint.added(),
         blueprint.sharding(),
@@ -130,5 +131,14 @@ public record PodFolder(Path dir) {
         blueprint.pinSeconds(),
         blueprint.pinSecondsChosen(),
         blueprint.deadSeconds());
+  }
+
+  /// A pod whose line has changed stays the old node until that is forgotten.
+  private Member firstListed(List<Member> nodes) {
+    List<String> listed = Json.MAPPER.readTree(dir.resolve(LISTING)).findValuesAsString("name");
+    return nodes.stream()
+        .filter(node -> listed.contains(node.name()))
+        .findFirst()
+        .orElse(nodes.getLast());
   }
 }
