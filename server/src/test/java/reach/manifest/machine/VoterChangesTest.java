@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Reason;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
@@ -144,6 +145,16 @@ class VoterChangesTest {
   private static ClusterStatus.Node drainedGateway(String name, boolean alive) {
     return new ClusterStatus.Node(
         name, List.of(Role.GATEWAY), name, alive, 1, alive, 0, true, true, 0, 0, null, null, null);
+  }
+
+  @Test
+  @ExpectedToFail("the catalog does not hear of a line that is taken back")
+  void aNodeThatIsForgottenBeforeItJoinsStaysOut() {
+    apply(new Command.Found("first"));
+    apply(new Command.Forget("late"));
+    apply(new Command.Boot(new Member("late", List.of(Role.LOG), "late", "late", 1), null));
+
+    assertThat(machine.layout().member("late")).isEmpty();
   }
 
   @Test
