@@ -14,3 +14,12 @@
 **Cost.** The six plans now get 100% and are proved, in 34 to 49 rounds and 116M to 138M scanned pairs.
 
 **Tests.** `HardCatalogTest.norDoesALargeIncludedSegmentCancelThePursuit` and `norDoHouseholdsThatAreInEveryCandidate`. The first passed without the fix on seeds 0 and 1, so it also has seed 2.
+
+## Two more, from an independent test of that fix
+
+- **The rule for vast crowds still counted included segments in one clause.** I had seen it and left it, as another clause usually covers it. It does not if the largest candidates lie outside the target: 91.1% among 56,000 segments of 250. It now takes the plan's own picks too.
+- **A wide target made the pursuit look dear.** Its first count was priced by rows as long as the plan's, though most of the target's were short: 91.4% among 42,000 segments of 500. The shards count by the pool's lists if that is less work, so the price is now the lower of the two, as for a race.
+
+All nine of those plans now get 100%, and are proved.
+
+**Tests.** `MixedCrowdTest.notEvenIfTheLargestCandidatesLieOutsideTheTarget` and `HardCatalogTest.norDoesATargetFarWiderThanTheCrowd`. Two smaller forms of the second, with 10,000 segments, passed without the fix.

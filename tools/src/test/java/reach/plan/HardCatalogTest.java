@@ -229,6 +229,18 @@ class HardCatalogTest {
     expectAProofFromAPursuit(HardCatalog.from(60).request(), 900_000);
   }
 
+  /// The other households have short rows, so counting in the target is cheap.
+  @Test
+  void norDoesATargetFarWiderThanTheCrowd() throws IOException {
+    int[] homes = HardCatalog.addUnrelated(data, 60_000, 42_000, 500);
+    HardCatalog.addFamily(data, homes, 504, 30, 60);
+    data.add("nation", homes, data.fresh(340_000)).add("abroad", data.fresh(320_000));
+
+    try (Lab lab = new Lab(data.source(), dir)) {
+      expectItOfTheDefaultPlan(lab, HardCatalog.from(60).allOf("nation").request(), 0);
+    }
+  }
+
   private void expectAProofFromAPursuit(PlanRequest request, int heldPairs) throws IOException {
     var budgets =
         new Budgets(

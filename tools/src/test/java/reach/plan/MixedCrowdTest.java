@@ -37,6 +37,9 @@ class MixedCrowdTest {
     }
     int[] shared = data.fresh(50);
     data.add("large", shared, data.fresh(100_000)).add("town", shared, homes);
+    for (int i = 0; i < BANDS; i++) {
+      data.add("abroad/" + i, data.fresh(1_000));
+    }
     lab = new Lab(data.source(), dir);
   }
 
@@ -48,6 +51,12 @@ class MixedCrowdTest {
   @Test
   void norDoesALargeIncludedSegment() {
     expectThePromise(Ask.plan(BANDS + 1).from("like/", "band/").including("large").allOf("town"));
+  }
+
+  @Test
+  void notEvenIfTheLargestCandidatesLieOutsideTheTarget() {
+    expectThePromise(
+        Ask.plan(BANDS + 1).from("like/", "band/", "abroad/").including("large").allOf("town"));
   }
 
   private static void expectThePromise(Ask ask) {

@@ -73,10 +73,11 @@ final class Ledger {
     return Math.max(0, (double) problem.population() - problem.guessHouseholds()) + included;
   }
 
-  /// A guess, in pairs.
+  /// A guess, in pairs. The shards count by rows or by lists, whichever is less work.
   static double costToOpen(Problem problem, double degree) {
     double rows = startsFromSizes(problem) ? closedHouseholds(problem) : problem.guessHouseholds();
-    return rows * (Race.ROW_COST + degree) + CANDIDATE_COST * (double) problem.pool().count();
+    double count = Math.min(rows * (Race.ROW_COST + degree), Race.costOfLists(problem.pool()));
+    return count + CANDIDATE_COST * (double) problem.pool().count();
   }
 
   /// @param pairs a guess at what the audience's rows cost

@@ -451,8 +451,12 @@ public final class Race {
 
   private double costOfCensus() {
     Candidates pool = problem.pool();
-    double lists = pool.pairsAtMost() + LIST_COST * (double) pool.count();
-    return Math.min(lists, (double) Math.ceilDiv(pool.count(), censusPage()) * costOfRows());
+    double pages = (double) Math.ceilDiv(pool.count(), censusPage());
+    return Math.min(costOfLists(pool), pages * costOfRows());
+  }
+
+  static double costOfLists(Candidates pool) {
+    return pool.pairsAtMost() + LIST_COST * (double) pool.count();
   }
 
   private double sizeOf(int[] segments) {

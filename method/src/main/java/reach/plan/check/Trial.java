@@ -129,7 +129,7 @@ public final class Trial {
     int[] largest = SegmentLists.first(pool.largest(), problem.slots());
     double like = Math.max(meanSize(own), meanSize(largest)) / 2;
     return (double) pool.count() >= many
-        && (isMeanLike(plan.picks())
+        && (isMeanLike(own)
             || pool.largerThan(like).map(some -> some.length >= many / 2).orElse(true));
   }
 
