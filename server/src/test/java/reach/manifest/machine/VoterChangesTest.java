@@ -142,6 +142,21 @@ class VoterChangesTest {
         .hasMessageContaining("is the last gateway that runs");
   }
 
+  @Test
+  @ExpectedToFail("only the sender knows who runs, and the command names no view")
+  void twoForgetsAtOnceLeaveAGatewayThatRuns() {
+    apply(new Command.Found("first"));
+    for (String node : List.of("retired", "g0", "g1")) {
+      apply(new Command.Boot(new Member(node, List.of(Role.GATEWAY), node, node, 1), null));
+      apply(new Command.Drain(node));
+    }
+
+    // Both senders have seen the other gateway run.
+    List.of(new Command.Forget("g0"), new Command.Forget("g1")).forEach(this::apply);
+
+    assertThat(machine.layout().named(List.of("g0", "g1"))).isNotEmpty();
+  }
+
   private static ClusterStatus.Node drainedGateway(String name, boolean alive) {
     return new ClusterStatus.Node(
         name, List.of(Role.GATEWAY), name, alive, 1, alive, 0, true, true, 0, 0, null, null, null);
