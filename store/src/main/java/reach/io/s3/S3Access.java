@@ -26,6 +26,8 @@ public record S3Access(
     require(
         !accessKeyId.isBlank() && !secretAccessKey.isBlank(),
         "S3 needs an access key's ID and its secret");
+    // The HTTP library would refuse it too, but with the token in its message.
+    require(sessionToken.strip().lines().count() <= 1, "the S3 session token has a line break");
   }
 
   /// From the variables that Amazon's own tools read.
