@@ -30,3 +30,27 @@ We feared that the fixes had taken it past 30 s. Each build ran once, with seed 
 | `a5128514` | 6.8 | 3.1 | 22.1 | 24 | 19.8M | 2.08M | 1.6 |
 
 So slow acknowledgements on small data are not new. That build held fewer trials than the release does, since the rule that skipped some gave wrong plans and was undone.
+
+## With the pursuit
+
+200M wide pairs, alternately and as above, with seed 9861. Other tenants took cores from 0.7.0's first run.
+
+| build | p99, s | plans a second |
+|---|---|---|
+| 0.7.0 | 2.99, 1.78, 1.55 | 49, 73, 82 |
+| `8bcdb93c` | 3.44, 2.83, 2.50 | 40, 50, 54 |
+
+The manual's other rows were then measured once each, with a warm-up of 30 s and a window of 20 s: deep, gentle and small 200M on `857e5d4b` with seed 9881, and flat 200M and wide and small 2B on `da545b6b` with seed 9882.
+At 2B wide pairs the p99 is 6.1 s, where a build before 0.7.0 had 2.1 s. On small 2B pairs with every target new, it is 19 s against 3.9. 0.7.0 itself was not run beside them.
+The comparison with exact greedy did not run, by a mistake in its command.
+
+These were the manual's rows before, from builds before 0.7.0's last changes to the planner. Their worst quality at 200M was 99.2% to 99.3%.
+
+| pairs | shape | p99, s | median, s | longest, s | plans a second |
+|---|---|---|---|---|---|
+| 200M | deep | 0.79 | 0.46 | 5.5 | 169 |
+| | gentle | 1.8 | 0.81 | 7.0 | 93 |
+| | flat | 3.2 | 1.2 | 6.0 | 61 |
+| | small | 2.4, 1.9, 1.6 | 1.2, 1.0, 0.89 | 9.2, 8.9, 6.9 | 62, 76, 88 |
+| 2B | wide | 2.1 | 1.2 | 5.0 | 63 |
+| | small | 18.2 | 2.1 | 29.7 | 29 |

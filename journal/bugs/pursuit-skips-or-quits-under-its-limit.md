@@ -23,3 +23,5 @@
 All nine of those plans now get 100%, and are proved.
 
 **Tests.** `MixedCrowdTest.notEvenIfTheLargestCandidatesLieOutsideTheTarget` and `HardCatalogTest.norDoesATargetFarWiderThanTheCrowd`. Two smaller forms of the second, with 10,000 segments, passed without the fix.
+
+**Cost.** With 80 planners, as in [the pursuit's runs](family-in-a-vast-crowd.md), B had 3 refusals in 306 plans, A none in 386, and the 300,000 segments none in 1,061. Each is one run, with seed 9871.
