@@ -19,11 +19,14 @@ public final class FormatLevel {
   /// That of release 0.8.0. What it changed is written only from this level on.
   public static final int SECOND = 8;
 
+  /// That of release 0.9.0. What it changed is written only from this level on.
+  public static final int THIRD = 9;
+
   /// The lowest that this build can write.
-  public static final int OLDEST = 7;
+  public static final int OLDEST = 8;
 
   /// The highest that this build can read and write.
-  public static final int NEWEST = 8;
+  public static final int NEWEST = 9;
 
   private static final AtomicInteger COMMITTED = new AtomicInteger();
 
