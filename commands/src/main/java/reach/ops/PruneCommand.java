@@ -31,13 +31,6 @@ public final class PruneCommand implements Runnable {
       description = "How many of the newest backups to keep.")
   private int keep;
 
-  @Option(
-      names = "--unlock",
-      hidden = true,
-      description = "Has no effect, since a prune leaves no lock.")
-  @SuppressWarnings("UnusedVariable") // Scripts written for 0.5.0 pass it.
-  private boolean unlock;
-
   @Override
   public void run() {
     try (Archive archive = BackupOrder.locationOf(place, System.getenv()).open()) {

@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.sketch.Households;
-import reach.wire.FormatLevel;
 
 /// One record of a slice. A store applies a snapshot's records in order, and all or none of them.
 ///
@@ -114,11 +113,10 @@ public sealed interface Change {
   /// that have no day.
   ///
   /// @param recovers whether a pair with no day first gets the latest that any change has named for
-  ///   it. Release 0.7.0 hid reverted pairs' days, and its stores cannot do this.
+  ///   it. Release 0.7.0 hid reverted pairs' days, and its sweeps, which logs replay, do not.
   record Expire(int today, int days, RoaringBitmap segments, boolean recovers) implements Change {
-    /// It recovers days once every store can.
     public Expire(int today, int days, RoaringBitmap segments) {
-      this(today, days, segments, FormatLevel.current() >= FormatLevel.SECOND);
+      this(today, days, segments, /* recovers= */ true);
     }
   }
 

@@ -8,7 +8,6 @@ import reach.manifest.Bulletin;
 import reach.runtime.Broadcast;
 import reach.shard.ShardReport;
 import reach.sketch.SketchSpec;
-import reach.wire.FormatLevel;
 
 /// The leader's call to a node. Because the leader asks, it knows how fresh each answer is.
 ///
@@ -68,9 +67,7 @@ record Heartbeat(
     }
 
     Report withFullDisk() {
-      return FormatLevel.current() >= FormatLevel.SECOND
-          ? new Report(boot, process, otherRolesReady, log, shard, marks, version, solver, true)
-          : this;
+      return new Report(boot, process, otherRolesReady, log, shard, marks, version, solver, true);
     }
   }
 }

@@ -185,12 +185,8 @@ final class Reconciler {
   }
 
   private static String stillHoldsBlocks(String node) {
-    return "The drain of %s waits for blocks that a replica still needs, since it is down or behind. %s"
-        .formatted(
-            node,
-            FormatLevel.current() >= FormatLevel.SECOND
-                ? "It ends once other log nodes have copied them."
-                : "It ends once the replica has them, or after `reach upgrade`.");
+    return "The drain of %s waits for blocks that a replica still needs, since it is down or behind. It ends once other log nodes have copied them."
+        .formatted(node);
   }
 
   /// A stray replica proves a loss, and an operator is about to move that proof away.

@@ -5,7 +5,6 @@ import reach.base.Scope;
 import reach.cluster.Secrets;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Token;
-import reach.wire.FormatLevel;
 
 /// What a request's token may see and change.
 ///
@@ -24,9 +23,9 @@ record Caller(Scope scope, @Nullable String salt, @Nullable String bearer) {
         : new Caller(new Scope(team.prefixes()), team.salt(), token.sha256());
   }
 
-  /// The request as this token's, if every voter can read that.
+  /// The request as this token's.
   ChangeRequest sending(ChangeRequest request) {
-    return FormatLevel.current() >= FormatLevel.SECOND ? request.sentWith(bearer) : request;
+    return request.sentWith(bearer);
   }
 
   /// The name of a key or a load as this token's own. For a team that adds a dot and a signature,

@@ -7,12 +7,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import reach.base.Reason;
-import reach.base.Refusal;
 import reach.gateway.JsonBody.Fields;
 import reach.manifest.Command;
 import reach.manifest.Outcome;
-import reach.wire.FormatLevel;
 
 /// Serves `/v1/feeds`, where a connector leaves signs of what it has read. They change no answer,
 /// and a repeated or late note only adds them again, so it takes no key or fence.
@@ -29,12 +26,8 @@ record FeedRoutes(Backend backend) {
 
   Reply show(Exchange exchange) {
     var read = new Command.ReadFeed(feed(exchange), exchange.caller().scope().prefixes());
-    boolean keepsSigns = keepsSigns(exchange);
-    boolean restored = backend.manifest().layout().view().restore() != null;
-    if (!keepsSigns) {
-      return Reply.ok(new Found(List.of(), /* withheld= */ false, restored));
-    }
     Outcome found = backend.manifest().submit(read, exchange.deadline());
+    boolean restored = backend.manifest().layout().view().restore() != null;
     return Reply.ok(new Found(requireNonNull(found.signs()), found.number() > 0, restored));
   }
 
@@ -43,18 +36,9 @@ record FeedRoutes(Backend backend) {
     List<String> signs = exchange.readJson(NOTE).ids("signs");
     require(!signs.isEmpty(), "signs must list at least one");
     signs.forEach(sign -> requireWord("a sign", sign));
-    if (!keepsSigns(exchange)) {
-      throw new Refusal(Reason.CONFLICT, "the cluster keeps no signs until `reach upgrade`");
-    }
     var note = new Command.NoteFeed(feed, exchange.caller().scope().prefixes(), signs);
     var _ = backend.manifest().submit(note, exchange.deadline());
     return Reply.ok(new Signs(signs));
-  }
-
-  /// Asks the catalog first, or a gateway that has not heard of the upgrade would find no signs.
-  private boolean keepsSigns(Exchange exchange) {
-    var _ = backend.manifest().submit(new Command.Read(), exchange.deadline());
-    return FormatLevel.current() >= FormatLevel.SECOND;
   }
 
   private static String feed(Exchange exchange) {

@@ -20,7 +20,6 @@ import reach.plan.Names;
 import reach.plan.SizeQuery;
 import reach.question.Tally;
 import reach.sketch.Sharding;
-import reach.wire.FormatLevel;
 
 /// Measures what the commit of an open load would do.
 final class LoadGauge {
@@ -68,10 +67,10 @@ final class LoadGauge {
   }
 
   /// An estimate with the shards' own count of the pairs that would last. They are spared that for
-  /// a load that cannot be committed, and those of release 0.7.0 cannot give it.
+  /// a load that cannot be committed.
   LoadSize counted(
       LoadSize size, long load, LoadContents contents, LoadRules rules, Deadline deadline) {
-    if (!size.fits() || FormatLevel.current() < FormatLevel.SECOND) {
+    if (!size.fits()) {
       return size;
     }
     long lastErasure = backend.manifest().submit(new Command.ReadLastErasure(), deadline).number();

@@ -27,7 +27,6 @@ import reach.manifest.ChangeRequest.Fate;
 import reach.manifest.LoadContents;
 import reach.manifest.Outcome;
 import reach.sketch.Sharding;
-import reach.wire.FormatLevel;
 
 /// Opens, measures and ends loads, each of which replaces whole segments. [Ingest] takes their
 /// batches.
@@ -167,8 +166,7 @@ record LoadRoutes(
       check(size, allowShrink);
       new StoredTwins(backend, scope, deadline).checkCommit(contents);
       figure = size.pairsBefore() << SEGMENT_BITS | size.segmentsEmptied();
-      Integer segments =
-          FormatLevel.current() < FormatLevel.SECOND ? null : Math.toIntExact(size.segments());
+      int segments = Math.toIntExact(size.segments());
       var closing = new CloseLoad(load, Fate.COMMITTED, figure, segments);
       return new LoadCommit(
           closing, contents, rules, LoadCommit.emptiedBy(contents), /* resetsDays= */ false);

@@ -24,7 +24,6 @@ import reach.manifest.ChangeRequest;
 import reach.manifest.IdempotencyKey;
 import reach.manifest.Outcome;
 import reach.manifest.Verdict;
-import reach.manifest.client.Authenticator;
 import reach.manifest.client.BlockPace;
 import reach.manifest.client.ManifestClient;
 import reach.runtime.Coalescer;
@@ -181,8 +180,7 @@ public final class BlockWriter {
   }
 
   /// Refuses the requests whose senders have gone, and returns whether there were any.
-  private boolean refuseForsaken(List<Waiting> block, Deadline deadline) {
-    new Authenticator(manifest).refreshForCommit(deadline);
+  private static boolean refuseForsaken(List<Waiting> block) {
     List<Waiting> forsaken =
         block.stream().filter(each -> each.senderHasGone().getAsBoolean()).toList();
     var refusal = new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
@@ -196,7 +194,7 @@ public final class BlockWriter {
             .map(Waiting::deadline)
             .max(Comparator.comparing(Deadline::remaining))
             .orElseThrow();
-    if (refuseForsaken(block, latest)) {
+    if (refuseForsaken(block)) {
       return;
     }
     Outcome outcome =
@@ -204,7 +202,7 @@ public final class BlockWriter {
             .commit(
                 BlockParts.join(block.stream().map(Waiting::parts).toList()),
                 block.stream().map(Waiting::request).toList(),
-                () -> !refuseForsaken(block, latest),
+                () -> !refuseForsaken(block),
                 latest)
             .orElse(null);
     if (outcome == null) {

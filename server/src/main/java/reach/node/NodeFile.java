@@ -79,7 +79,7 @@ public record NodeFile(
         file.deadSeconds);
   }
 
-  /// Files have this field only if it is true, so that 0.7.0 can read those of its clusters.
+  /// Files have this field only if it is true.
   public static void addPinChoice(ObjectNode file) {
     file.putIfAbsent("pin_seconds_chosen", file.booleanNode(false));
   }

@@ -40,9 +40,6 @@ final class VotersClock implements InstantSource {
   }
 
   /// Asks the other voters, without waiting for them. Returns how long to pause.
-  ///
-  /// It asks at every format level, so that the readings are there when tokens begin to go by them.
-  /// Release 0.7.0 just refuses the call.
   Duration poll() {
     if (host.voters().includesSelf()) {
       others().forEach(this::ask);

@@ -16,7 +16,6 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Address;
 import reach.cluster.Member;
-import reach.wire.FormatLevel;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
@@ -154,11 +153,8 @@ public final class Broadcast {
         host.transport().call(call.address(), method, call.request(), deadline);
   }
 
-  /// Before level 8, a log node that cannot call the leader would count as alive, and go unaudited.
   private boolean takesDetours(String method) {
-    return method.equals(HEARTBEAT)
-        && deputies.all().isEmpty()
-        && FormatLevel.current() >= FormatLevel.SECOND;
+    return method.equals(HEARTBEAT) && deputies.all().isEmpty();
   }
 
   private CompletableFuture<byte[]> withDetour(Call call, String method, Deadline deadline) {

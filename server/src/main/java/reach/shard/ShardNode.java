@@ -38,7 +38,6 @@ import reach.store.Store;
 import reach.store.details.DetailReader;
 import reach.stream.StepServer;
 import reach.stream.StreamRoutes;
-import reach.wire.FormatLevel;
 
 /// The shard role. It answers each [GroupCall] from that group's store, and serves the stream.
 public final class ShardNode implements AutoCloseable {
@@ -268,7 +267,7 @@ public final class ShardNode implements AutoCloseable {
         HeldHouseholds.of(host, replicas),
         manager.strays(),
         manager.unusable(),
-        FormatLevel.current() >= FormatLevel.SECOND ? manager.flushableBytes() : null);
+        manager.flushableBytes());
   }
 
   /// No shard file on this node holds a pair that was erased at or before this snapshot.

@@ -139,7 +139,6 @@ class ClusterStatesTest extends WithStores {
             stores.get(group).apply(snapshot, 0, List.of(parts.forStore(group)));
           }
         };
-    FormatLevel.learn(FormatLevel.SECOND);
     apply(new Command.Found("first", SketchSpec.DEFAULT, FormatLevel.SECOND));
   }
 

@@ -21,7 +21,6 @@ import reach.manifest.Envelope;
 import reach.manifest.Outcome;
 import reach.manifest.Verdict;
 import reach.runtime.Versioned;
-import reach.wire.FormatLevel;
 
 /// A change by name or prefix covers a segment that is first named just before its commit.
 class NewSegmentsTest extends WithStores {
@@ -130,7 +129,6 @@ class NewSegmentsTest extends WithStores {
 
   private void raiseTheLevel() {
     server.machine.apply(Versioned.write(new Envelope(0, new Command.Found("first"))));
-    FormatLevel.learn(FormatLevel.SECOND);
   }
 
   private void stageLate(String commit) {

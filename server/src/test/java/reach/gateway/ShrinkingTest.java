@@ -21,7 +21,6 @@ import reach.manifest.ChangeRequest.Fate;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.runtime.Versioned;
-import reach.wire.FormatLevel;
 import tools.jackson.databind.JsonNode;
 
 /// The guard against shrinking judges what a commit would leave, in all and in each segment.
@@ -33,7 +32,6 @@ class ShrinkingTest extends WithStores {
 
   @BeforeEach
   void fillASegmentAndOpenALoad() {
-    FormatLevel.learn(FormatLevel.SECOND);
     change("/v1/expiry", "{'prefix': 'web/', 'days': 30}");
     change("/v1/batches", rows("web/cars", SIZE));
     server.segmentSize = SIZE;

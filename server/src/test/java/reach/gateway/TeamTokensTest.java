@@ -22,7 +22,6 @@ import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Shape;
 import reach.manifest.Token;
 import reach.manifest.client.Administration;
-import reach.wire.FormatLevel;
 import tools.jackson.databind.JsonNode;
 
 /// Tokens with prefixes, at the gateway. `TeamsIT` has what the solver answers them.
@@ -176,12 +175,10 @@ class TeamTokensTest extends WithGateway {
   }
 
   @Test
-  void aFeedsSignsAreKeptFromTheUpgradeOnAndHiddenFromOtherTeams() {
+  void aFeedsSignsAreKeptAndHiddenFromOtherTeams() {
     String token = team("producer");
-    problem(call("POST /v1/feeds/f", token, "{'signs':['a']}"), 409);
     assertThat(json(call("GET /v1/feeds/f", token, ""), 200).get("signs")).isEmpty();
 
-    FormatLevel.learn(FormatLevel.SECOND);
     problem(call("POST /v1/feeds/f", token, "{'signs':['a b']}"), 400);
     json(call("POST /v1/feeds/f", token, "{'signs':['a']}"), 200);
     assertThat(json(call("GET /v1/feeds/f", team("producer"), ""), 200).get("signs")).hasSize(1);
@@ -190,7 +187,6 @@ class TeamTokensTest extends WithGateway {
 
   @Test
   void aTokenWithOnlySomeOfAFeedsPrefixesLearnsOnlyThatItHasSigns() {
-    FormatLevel.learn(FormatLevel.SECOND);
     String token = issue("first", "producer", ",'prefixes':['a/','b/']");
     json(call("POST /v1/feeds/f", token, "{'signs':['x']}"), 200);
     for (String prefixes : List.of("'a/'", "'a/1/'", "'b','c/'")) {
@@ -206,14 +202,12 @@ class TeamTokensTest extends WithGateway {
 
   @Test
   void aFeedKeepsItsSignsWhenItsTokenIsWidened() {
-    FormatLevel.learn(FormatLevel.SECOND);
     json(call("POST /v1/feeds/f", team("producer"), "{'signs':['a']}"), 200);
     assertThat(json(server.get("/v1/feeds/f"), 200).get("signs")).hasSize(1);
   }
 
   @Test
   void oneTeamCannotUseUpTheFeeds() {
-    FormatLevel.learn(FormatLevel.SECOND);
     String token = team("producer");
     String signs = "{'signs':['a']}";
     for (int feed = 0; feed < 100; feed++) {

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.runtime.Versioned;
-import reach.wire.FormatLevel;
 
 /// Whom a team's overtaken removal holds up. The catalog's time stands still unless a test moves
 /// it, and every command meets a machine that has just been restored from a checkpoint.
@@ -26,7 +25,6 @@ class TeamTurnsTest extends WithGateway {
   @BeforeEach
   void issueTokens() {
     apply(new Command.Found("first"));
-    FormatLevel.learn(FormatLevel.SECOND);
     server.beforeCommand = () -> server.machine.restore(server.machine.save());
     server.beforeAppend = server.beforeCommand;
     acme = issue("acme", "acme/");

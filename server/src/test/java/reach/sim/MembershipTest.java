@@ -23,7 +23,6 @@ import reach.manifest.machine.ManifestMachine;
 import reach.runtime.Host;
 import reach.shard.HeldHouseholds;
 import reach.sim.Cluster.Shape;
-import reach.wire.FormatLevel;
 
 /// Drains, and where copies go when a node is missing.
 class MembershipTest {
@@ -32,7 +31,6 @@ class MembershipTest {
 
   @Test
   void noNodeCountsAsDeadWhenEachVoterMissesAnother() {
-    FormatLevel.learn(FormatLevel.SECOND);
     var allAlive = new AtomicBoolean();
     play(
         FOUR_OF_EACH,
@@ -49,7 +47,6 @@ class MembershipTest {
 
   @Test
   void aLogNodeThatTheLeaderMissesFollowsTheLogAndIsAuditedUntilItDies() {
-    FormatLevel.learn(FormatLevel.SECOND);
     play(
         new Shape(7, 3, 4, 3, 1, 2, 7),
         cluster -> {
@@ -78,7 +75,6 @@ class MembershipTest {
 
   @Test
   void aVoterThatTheLeaderMissesCountsAsDown() {
-    FormatLevel.learn(FormatLevel.SECOND);
     play(
         FOUR_OF_EACH,
         cluster -> {
@@ -93,7 +89,6 @@ class MembershipTest {
 
   @Test
   void aNodeThatTheLeaderMissesGetsNoVote() {
-    FormatLevel.learn(FormatLevel.SECOND);
     play(
         FOUR_OF_EACH,
         cluster -> {
@@ -123,7 +118,6 @@ class MembershipTest {
 
   @Test
   void everyFirstLogNodeIsDrainedWhileAReplicaIsDownAndItStillGetsTheBlocks() {
-    FormatLevel.learn(FormatLevel.SECOND);
     play(
         new Shape(10, 1, 7, 3, 1, 1, 10),
         cluster -> {

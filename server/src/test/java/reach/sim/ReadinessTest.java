@@ -6,7 +6,6 @@ import static reach.sim.ScenarioTest.play;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import reach.sim.Cluster.Shape;
-import reach.wire.FormatLevel;
 
 /// What a shard node's `/readyz` goes by.
 class ReadinessTest {
@@ -15,7 +14,6 @@ class ReadinessTest {
 
   @Test
   void aGatewayWithNoRoomForNamesIsNotReadyAndTheStatusSaysWhy() {
-    FormatLevel.learn(FormatLevel.SECOND);
     play(
         FOUR_OF_EACH,
         cluster -> {

@@ -28,7 +28,6 @@ import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.VoterSet;
 import reach.runtime.Timing;
-import reach.wire.FormatLevel;
 
 /// Takes a voter through its states, and starts it over after any fault of its disk or of Ratis.
 ///
@@ -197,11 +196,10 @@ final class Supervisor implements Runnable {
   }
 
   /// Whether the catalog is about to go on from logs that may lack the changes that led to this
-  /// set. Blank voters agree on a changed set only in a cluster that had reached format level 8.
+  /// set.
   private boolean mayLackTheVoters(VoterSet set, RecoveryProtocol recovery, RecoveryBounds bounds) {
     boolean rebuilt = bounds.last().equals(LogPosition.NONE) && witness().history().isEmpty();
-    return set.version() > 0
-        && (rebuilt || (recovery.hasAcceptedLoss() && FormatLevel.current() >= FormatLevel.SECOND));
+    return set.version() > 0 && (rebuilt || recovery.hasAcceptedLoss());
   }
 
   /// @param self describes this voter, after moving it to the given term if that is later

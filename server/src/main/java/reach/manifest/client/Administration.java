@@ -38,7 +38,6 @@ import reach.manifest.machine.ViewChanges;
 import reach.manifest.machine.VoterChanges;
 import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
-import reach.wire.FormatLevel;
 
 /// What an operator asks of the catalog: rollouts, tokens, drains and the cluster's status.
 public record Administration(ManifestClient manifest, @Nullable Sender sender) {
@@ -285,9 +284,7 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   }
 
   private void requireLinkFromLeader(@Nullable Member joining, Deadline deadline) {
-    if (joining != null
-        && FormatLevel.current() >= FormatLevel.SECOND
-        && !LeaderLinks.reaches(manifest, joining, deadline)) {
+    if (joining != null && !LeaderLinks.reaches(manifest, joining, deadline)) {
       throw new Refusal(
           Reason.CONFLICT,
           "the leader cannot reach %s directly, so a vote for it would risk the quorum; mend that link first"
@@ -300,7 +297,7 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
     try {
       objection = new String(manifest.ask(node, OBJECTION_TO_A_VOTE, deadline), UTF_8);
     } catch (Refusal _) {
-      // Release 0.7.0 has no such method, and a removal may be taken back while its node is down.
+      // A removal may be taken back while its node is down.
       return;
     }
     if (!objection.isEmpty()) {

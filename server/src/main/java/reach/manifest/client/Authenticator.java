@@ -3,7 +3,6 @@ package reach.manifest.client;
 import java.util.Optional;
 import reach.base.Deadline;
 import reach.manifest.Token;
-import reach.wire.FormatLevel;
 
 /// Finds the token that has a secret, among those of the catalog.
 ///
@@ -24,16 +23,6 @@ public record Authenticator(ManifestClient manifest) {
   /// Whether the token with this [Token#sha256], which was once valid, is so no more. Never blocks.
   public boolean isKnownToHaveEnded(String digest) {
     return lastKnownToken(digest).map(Token::hasExpired).orElse(true);
-  }
-
-  /// Makes [#isKnownToHaveEnded] current enough for a commit. From format level 8 the catalog
-  /// checks the token itself.
-  public void refreshForCommit(Deadline deadline) {
-    if (FormatLevel.current() < FormatLevel.SECOND
-        && manifest.tokensAreOld()
-        && !manifest.layout().view().tokens().isEmpty()) {
-      manifest.head(deadline);
-    }
   }
 
   private Optional<Token> lastKnownToken(String digest) {

@@ -1,7 +1,5 @@
 package reach.store.days;
 
-import reach.wire.FormatLevel;
-
 /// Takes pairs in the order of lists, each with its [day][reach.change.Days] or `NONE`.
 @FunctionalInterface
 public interface DaySink {
@@ -12,9 +10,8 @@ public interface DaySink {
     accept(segment, household, day);
   }
 
-  /// Gives a sink the days that release 0.7.0 hid too, once a sweep would recover them.
+  /// Gives a sink the days that release 0.7.0 hid too, as a sweep recovers them.
   static DaySink recovering(DaySink sink) {
-    boolean recovers = FormatLevel.current() >= FormatLevel.SECOND;
     return new DaySink() {
       @Override
       public void accept(int segment, int household, int day) {
@@ -23,7 +20,7 @@ public interface DaySink {
 
       @Override
       public void accept(int segment, int household, int day, int exposedDay) {
-        sink.accept(segment, household, recovers ? Math.max(day, exposedDay) : day);
+        sink.accept(segment, household, Math.max(day, exposedDay));
       }
     };
   }

@@ -28,7 +28,6 @@ import reach.store.engine.state.Views;
 import reach.store.file.Disk;
 import reach.store.table.Tables;
 import reach.wire.Checksum;
-import reach.wire.FormatLevel;
 
 /// A crash at every write step of a seeded history of additions, removals, loads, deletions and
 /// erasures. Whatever is left must open at a flushed snapshot or later, and applying the rest must
@@ -80,13 +79,6 @@ class CrashTest {
     compactsFully = true;
     run(seed);
     assertThat(forgot).isTrue();
-  }
-
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void noCrashLeavesASpareIndexThatTakesAFlushBack(long seed) throws IOException {
-    FormatLevel.learn(FormatLevel.SECOND);
-    everyCrashLeavesAWholeSnapshotThatWasNotTakenBack(seed);
   }
 
   private void run(long seed) throws IOException {
@@ -166,8 +158,7 @@ class CrashTest {
   }
 
   private static Path spareIn(Path image) {
-    boolean upgraded = FormatLevel.current() >= FormatLevel.SECOND;
-    return image.resolve(upgraded ? "index.spare" : "index.spare.details");
+    return image.resolve("index.spare");
   }
 
   /// A spare that passes its checksum must keep every promise of the index.

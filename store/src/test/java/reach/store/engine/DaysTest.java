@@ -30,7 +30,6 @@ import reach.store.engine.mend.Mender;
 import reach.store.engine.state.Limits;
 import reach.store.record.RecordSource;
 import reach.store.tree.TreeName;
-import reach.wire.FormatLevel;
 
 /// The pairs' days beside a plain model. `-Dstore.seeds=100` searches further.
 class DaysTest {
@@ -150,7 +149,6 @@ class DaysTest {
   /// A merge of 0.7.0 left reverted pairs as these are: with a raise, and nothing under it.
   @Test
   void aSweepAfterTheUpgradeRecoversHiddenDays() throws IOException {
-    FormatLevel.learn(FormatLevel.SECOND);
     var sweep = new Change.Expire(DAY, 3, RoaringBitmap.bitmapOf(0));
     try (LsmStore store = Stores.open(dir, SMALL, 1)) {
       store.apply(List.of(households(0, 3, Days.NONE), households(0, 1, DAY - 3)));
@@ -162,7 +160,6 @@ class DaysTest {
 
   @Test
   void aRevertAfterTheUpgradeRecoversThemToo() throws IOException {
-    FormatLevel.learn(FormatLevel.SECOND);
     try (LsmStore store = Stores.open(dir, SMALL, 1)) {
       store.apply(List.of(households(0, 3, Days.NONE), households(0, 1, DAY - 3)));
       byte[] slice = store.pastPairs(new Question.PastPairs(2, new int[] {0}, 0, 1, 1), 2);

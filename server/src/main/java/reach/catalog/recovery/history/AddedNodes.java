@@ -9,7 +9,6 @@ import reach.cluster.NodeConfig;
 import reach.cluster.VoterSet;
 import reach.runtime.Broadcast;
 import reach.runtime.Host;
-import reach.wire.FormatLevel;
 
 /// How a voter on an empty or old disk knows of the nodes that were added to the founders.
 ///
@@ -82,9 +81,7 @@ final class AddedNodes {
 
   /// Keeps the voters too, since the first ones may be gone when the cluster is rebuilt.
   void copy(VoterSet current) {
-    if (current.changing().isEmpty()
-        && !current.equals(copiedVoters)
-        && FormatLevel.current() >= FormatLevel.SECOND) {
+    if (current.changing().isEmpty() && !current.equals(copiedVoters)) {
       try {
         copy.write(current);
         copiedVoters = current;

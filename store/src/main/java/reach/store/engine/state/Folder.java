@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.util.List;
 import reach.store.file.Disk;
 import reach.store.file.StoreFile;
-import reach.wire.FormatLevel;
 
 /// Where a store lives. It holds the index, the files that the index names, and a subfolder of hard
 /// links for each open checkpoint.
@@ -31,17 +30,13 @@ public record Folder(Path path, String identity, Environment environment, long d
     return path.resolve(IndexFormat.FILE);
   }
 
-  /// Release 0.7.0 would leave a spare stale. So while a node can go back to that, it is named like
-  /// a leftover, which 0.7.0 deletes when it opens the store.
   public Path spareIndexFile() {
-    return spareIndexFiles().get(FormatLevel.current() >= FormatLevel.SECOND ? 0 : 1);
+    return path.resolve(IndexFormat.FILE + ".spare");
   }
 
-  /// Either may be there just after the upgrade.
+  /// A store that was last written at format level 7 has the second.
   public List<Path> spareIndexFiles() {
-    return List.of(
-        path.resolve(IndexFormat.FILE + ".spare"),
-        path.resolve(IndexFormat.FILE + ".spare.details"));
+    return List.of(spareIndexFile(), path.resolve(IndexFormat.FILE + ".spare.details"));
   }
 
   public StoreFile newFile(StoreFile.Kind kind) {

@@ -45,7 +45,6 @@ import reach.store.file.Frames;
 import reach.store.file.StoreFile;
 import reach.store.run.Run;
 import reach.store.tree.TreeName;
-import reach.wire.FormatLevel;
 
 /// Two copies of a group, whose files are cut at other snapshots.
 class MendingTest {
@@ -277,7 +276,6 @@ class MendingTest {
 
   @Test
   void anOldPairComesFromACopyWithNoIndex() throws IOException {
-    raiseTheLevelUnder(other);
     assertMendsFromACopyWithNoIndex();
   }
 
@@ -306,17 +304,8 @@ class MendingTest {
     checkFrom(model.snapshots());
   }
 
-  /// The store is idle, and commits nothing more.
-  private static void raiseTheLevelUnder(Path folder) throws IOException {
-    try (Store store = Stores.open(folder, OTHER_LIMITS, 5)) {
-      FormatLevel.learn(FormatLevel.SECOND);
-      boolean _ = store.compact(0);
-    }
-  }
-
   @Test
   void anIndexThatIsZeroedCutOrGoneComesFromItsSpare() throws IOException {
-    FormatLevel.learn(FormatLevel.SECOND);
     Path index = dir.resolve(IndexFormat.FILE);
     for (int round = 1; round <= 3; round++) {
       int horizon = round * model.snapshots() / 3;
@@ -336,7 +325,6 @@ class MendingTest {
 
   @Test
   void aScrubRenewsTheSpareIndex() throws IOException {
-    FormatLevel.learn(FormatLevel.SECOND);
     try (Store store = Stores.open(dir, LIMITS, 5)) {
       Stores.settle(store, 0);
       Files.write(dir.resolve("index.spare"), new byte[9_000]);
@@ -347,16 +335,8 @@ class MendingTest {
   }
 
   @Test
-  void noSpareIndexIsLeftForTheOlderReleaseToOutdate() throws IOException {
-    // When that release opens a store, it deletes each file of these kinds that no index names.
-    assertThat(SimulatedDisk.filesIn(dir))
-        .filteredOn(file -> !file.endsWith(IndexFormat.FILE))
-        .allMatch(file -> file.toString().matches(".*\\.(pairs|changes|tables|details)"));
-  }
-
-  @Test
   void theUpgradeLeavesNoStaleSpareIndex() throws IOException {
-    FormatLevel.learn(FormatLevel.SECOND);
+    Files.move(dir.resolve("index.spare"), dir.resolve("index.spare.details"));
     expireThrough(model.snapshots());
     assertThat(SimulatedDisk.filesIn(dir))
         .filteredOn(file -> file.toString().contains(".spare"))
