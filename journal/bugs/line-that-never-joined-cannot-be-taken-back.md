@@ -15,4 +15,7 @@ So a node that runs, or is started after all, can still join, and is missing fro
 **Failed try.** The first fix marked the node as forgotten in the folder. An independent test added the line again: the node joined and served, but stayed off `cluster.json` for good.
 Now it leaves the blueprint, and its `node.json` is deleted, so that the line can come again with any roles. A cluster of `up` keeps the mark, since its names go by place.
 
-**Test.** `RetireTest`.
+**In 0.9.0** the catalog hears of it after all. When the folder has the node and `status` lacks it, the command asks with `unjoined=true`, and the name is forgotten as any other is. A mistyped name still gets 404.
+The node can then never join, and the code that took a line back is gone. The price is that the line needs another host or port to come again, which `configure` says.
+
+**Tests.** `RetireTest`, `ForgetTest` and `VoterChangesTest.aNodeThatIsForgottenBeforeItJoinsStaysOut`.

@@ -436,6 +436,11 @@ public final class ReachClient implements AutoCloseable {
     delete("/v1/nodes/" + encode(node));
   }
 
+  /// The same, but a name that is no member's is taken too, and no node can then join under it.
+  public void forgetUnjoined(String node) {
+    delete("/v1/nodes/" + encode(node) + "?unjoined=true");
+  }
+
   /// A snapshot that holds every batch acknowledged so far.
   public long snapshot() {
     return snapshot(USUAL_TIMEOUT);

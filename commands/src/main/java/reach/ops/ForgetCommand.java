@@ -10,8 +10,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import reach.base.Reason;
-import reach.base.Refusal;
 import reach.cli.ConnectionOptions;
 import reach.client.ReachClient;
 import reach.cluster.Member;
@@ -38,27 +36,20 @@ public final class ForgetCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterFolder folder = ownFolder();
-    boolean joined = true;
     try (ReachClient client = connection.open()) {
-      try {
+      // Without the folder's word, a name that the cluster lacks is taken for a typing mistake.
+      if (folder != null
+          && folder.blueprint().added().stream().anyMatch(member -> member.name().equals(name))
+          && StatusCommand.fetch(client).nodes().stream().noneMatch(n -> n.name().equals(name))) {
+        client.forgetUnjoined(name);
+      } else {
         client.forget(name);
-      } catch (Refusal refusal) {
-        if (refusal.reason() != Reason.NOT_FOUND
-            || folder == null
-            || !hasNotJoined(folder, client)) {
-          throw refusal;
-        }
-        joined = false;
       }
     }
     if (folder != null) {
-      dropFrom(folder, joined);
+      dropFrom(folder);
     }
-    String result =
-        joined
-            ? "is forgotten"
-            : "has not joined, and is now off cluster.json. Stop it if it runs, or it may still join";
-    spec.commandLine().getOut().printf("%s %s.%n", name, result);
+    spec.commandLine().getOut().println(name + " is forgotten.");
     return 0;
   }
 
@@ -70,24 +61,12 @@ public final class ForgetCommand implements Callable<Integer> {
         : null;
   }
 
-  /// Whether only the folder has the node. A 404 does not show that, since a proxy may send one.
-  private boolean hasNotJoined(ClusterFolder folder, ReachClient client) throws IOException {
-    return folder.blueprint().added().stream().anyMatch(member -> member.name().equals(name))
-        && StatusCommand.fetch(client).nodes().stream().noneMatch(node -> node.name().equals(name));
-  }
-
-  private void dropFrom(ClusterFolder folder, boolean joined)
-      throws IOException, InterruptedException {
+  private void dropFrom(ClusterFolder folder) throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
       Blueprint blueprint = folder.blueprint();
       for (Member member : blueprint.members()) {
         if (member.name().equals(name)) {
-          // `up` names nodes by their place in the blueprint, so none may leave it.
-          if (joined || blueprint.local()) {
-            folder.forget(blueprint, member);
-          } else {
-            folder.takeBack(blueprint, member);
-          }
+          folder.forget(blueprint, member);
           ProcessHandle process =
               NodeProcesses.running().get(NodeProcesses.real(folder.node(member)));
           if (blueprint.local() && process != null) {

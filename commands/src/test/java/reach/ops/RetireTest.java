@@ -17,9 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.base.Json;
-import reach.cluster.Role;
 import reach.manifest.ClusterStatus;
-import reach.node.NodeFile;
 
 /// `drain` and `forget`, for a node that the cluster does not have.
 class RetireTest {
@@ -46,28 +44,26 @@ class RetireTest {
   }
 
   @Test
-  void anAddedNodeThatNeverJoinedIsTakenBack() throws IOException {
-    answer("/v1/nodes", 404, NO_SUCH_NODE);
+  void anAddedNodeThatNeverJoinedIsKeptOut() throws IOException {
+    gateway.createContext(
+        "/v1/nodes",
+        exchange ->
+            ("unjoined=true".equals(exchange.getRequestURI().getQuery())
+                    ? HttpHandlers.of(200, new Headers(), "{\"snapshot\": 1}")
+                    : HttpHandlers.of(404, new Headers(), NO_SUCH_NODE))
+                .handle(exchange));
     haveMembers("127.0.0.1");
 
-    assertThat(run("forget", ADDED).succeeded()).contains("has not joined");
+    assertThat(run("forget", ADDED).succeeded()).contains("is forgotten");
     assertThat(run("forget", "other").err()).contains("no such node");
 
     configure(FOUNDER).succeeded();
     assertThat(temp.resolve("prod/cluster.json")).content().doesNotContain(ADDED);
-  }
+    assertThat(configure(FOUNDER + ADDED + " catalog\n").err()).contains(ADDED + " is forgotten");
+    assertThat(temp.resolve("prod/cluster.json")).content().doesNotContain(ADDED);
 
-  @Test
-  void itsLineMayComeAgainWithOtherRoles() throws IOException {
-    answer("/v1/nodes", 404, NO_SUCH_NODE);
-    haveMembers("127.0.0.1");
-    run("forget", ADDED).succeeded();
-
-    configure(FOUNDER + ADDED + " gateway\n").succeeded();
-
+    configure(FOUNDER + ADDED + ":7500 gateway\n").succeeded();
     assertThat(temp.resolve("prod/cluster.json")).content().contains(ADDED);
-    assertThat(NodeFile.load(temp.resolve("prod/nodes").resolve(ADDED)).self().roles())
-        .containsExactly(Role.GATEWAY);
   }
 
   @Test

@@ -6,10 +6,11 @@ import java.util.List;
 
 /// Says which issued tokens outlast their cluster's [Authority].
 ///
-/// A secret is a tag and then 256 bits in Base64. One that a copy of a node's folder could give has
-/// its authority's [Authority#generation] for a tag, and ends with it. Those of releases before
-/// 0.8.0 have none, and so end with the first authority that a later release replaces. The
-/// catalog's digest covers the tag, so no bearer can change it.
+/// A secret is a tag and then 256 bits in Base64. Every new one is [#lasting]. Release 0.8.0 tagged
+/// one that a copy of a node's folder could give with its authority's [Authority#generation], and
+/// that ends with the authority. Those of earlier releases have no tag, and so end with the first
+/// authority that a later release replaces. The catalog's digest covers the tag, so no bearer can
+/// change it.
 public record IssuedSecrets(String generation) {
   private static final String LASTING = "reach_";
   private static final int RANDOM_CHARACTERS = 43;
@@ -21,11 +22,6 @@ public record IssuedSecrets(String generation) {
   /// Tags a secret that follows from nothing that any node stores.
   public static String lasting(String secret) {
     return LASTING + secret;
-  }
-
-  /// Tags any other.
-  public String untilALeak(String secret) {
-    return generation + secret;
   }
 
   public boolean hasEnded(String secret) {

@@ -1,6 +1,9 @@
 package reach.gateway;
 
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.base.Scope;
 import reach.cluster.Secrets;
 import reach.manifest.ChangeRequest;
@@ -10,8 +13,9 @@ import reach.manifest.Token;
 ///
 /// @param salt null for a token without prefixes. All such tokens share their keys and loads.
 /// @param bearer the [Token#sha256] of an issued token
-record Caller(Scope scope, @Nullable String salt, @Nullable String bearer) {
-  static final Caller UNLIMITED = new Caller(Scope.ALL, null, null);
+/// @param endMillis when the token expires
+record Caller(Scope scope, @Nullable String salt, @Nullable String bearer, long endMillis) {
+  static final Caller UNLIMITED = new Caller(Scope.ALL, null, null, Long.MAX_VALUE);
 
   /// 132 bits, in Base64.
   private static final int SIGNATURE_CHARACTERS = 22;
@@ -19,13 +23,27 @@ record Caller(Scope scope, @Nullable String salt, @Nullable String bearer) {
   static Caller of(Token token) {
     Token.Team team = token.team();
     return team == null
-        ? new Caller(Scope.ALL, null, token.sha256())
-        : new Caller(new Scope(team.prefixes()), team.salt(), token.sha256());
+        ? new Caller(Scope.ALL, null, token.sha256(), token.endMillis())
+        : new Caller(new Scope(team.prefixes()), team.salt(), token.sha256(), token.endMillis());
   }
 
   /// The request as this token's.
   ChangeRequest sending(ChangeRequest request) {
     return request.sentWith(bearer);
+  }
+
+  /// Refuses a token that this one is about to make, if that would outlive it.
+  void requireToOutlast(Token wanted) {
+    if (wanted.endMillis() > endMillis) {
+      throw new Refusal(
+          Reason.FORBIDDEN,
+          "your token expires at %s, and may make none that lasts longer; give a shorter expires_seconds, or use another token"
+              .formatted(Instant.ofEpochMilli(endMillis)));
+    }
+  }
+
+  boolean isTeam() {
+    return salt != null;
   }
 
   /// The name of a key or a load as this token's own. For a team that adds a dot and a signature,

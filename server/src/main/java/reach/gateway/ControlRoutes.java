@@ -1,5 +1,7 @@
 package reach.gateway;
 
+import static reach.base.Checks.require;
+
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -21,6 +23,11 @@ import reach.sketch.SketchSpec;
 
 /// Serves the endpoints that the catalog answers: snapshots, specs, tokens and nodes.
 record ControlRoutes(Backend backend, ClusterName cluster) {
+  private static final String UNJOINED = "unjoined";
+
+  /// A host's name and a port.
+  private static final int MAX_NAME_CHARACTERS = 260;
+
   private static final Shape SETTING = new Whole(0, Integer.MAX_VALUE);
 
   static final Fields SPEC =
@@ -131,9 +138,12 @@ record ControlRoutes(Backend backend, ClusterName cluster) {
 
   Reply forget(Exchange exchange) throws IOException {
     String name = exchange.context().pathParam("name");
-    var idempotency = new Idempotency(exchange, backend);
+    var idempotency = new Idempotency(exchange, backend, UNJOINED);
     idempotency.skipBody();
-    return changeMembers(idempotency, 200, admin -> admin.forget(name, exchange.deadline()));
+    boolean unjoined = BatchOptions.isOn(UNJOINED, exchange);
+    require(name.length() <= MAX_NAME_CHARACTERS, "no node can have so long a name");
+    return changeMembers(
+        idempotency, 200, admin -> admin.forget(name, unjoined, exchange.deadline()));
   }
 
   private Reply changeMembers(

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.handler.GracefulHandler;
@@ -42,6 +43,7 @@ import reach.runtime.Timing;
 
 /// A running HTTP server, and the table of its routes.
 public final class Gateway implements AutoCloseable {
+  private static final Pattern SERIES_OF_A_TOKEN = Pattern.compile("(?m)^.*[{,]token=\".*\n");
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
   private final NodeConfig config;
@@ -173,7 +175,7 @@ public final class Gateway implements AutoCloseable {
     router.add(POST, "/v1/sketch-specs", OPERATE, queue, control::changeSpec);
     router.add(POST, "/v1/upgrade", OPERATE, queue, control::upgrade);
     router.add(GET, "/v1/status", STATUS, queue, control::status);
-    var tokens = new TokenRoutes(backend, access.tags());
+    var tokens = new TokenRoutes(backend);
     router.add(GET, "/v1/tokens", OPERATE, queue, tokens::list);
     router.add(POST, "/v1/tokens", OPERATE, queue, tokens::issue);
     router.add(DELETE, "/v1/tokens/{name}", OPERATE, queue, tokens::revoke);
@@ -198,7 +200,7 @@ public final class Gateway implements AutoCloseable {
     var backups = new BackupRoutes(backend.backups());
     router.add(POST, "/v1/backups", OPERATE, queue, backups::backUp);
     router.add(POST, "/v1/restores", OPERATE, queue, backups::restore);
-    router.add(GET, "/metrics", METRICS, queue, _ -> metrics());
+    router.add(GET, "/metrics", METRICS, queue, this::metrics);
   }
 
   private Reply readiness() {
@@ -213,8 +215,13 @@ public final class Gateway implements AutoCloseable {
         .orElseGet(() -> Reply.ok(Map.of("status", "ready")));
   }
 
-  private Reply metrics() {
-    return Reply.of(200, PROMETHEUS_TEXT, meters.scrape().getBytes(UTF_8));
+  /// Teams get no series that names a token, since those tell of other teams.
+  private Reply metrics(Exchange exchange) {
+    String text = meters.scrape();
+    if (exchange.caller().isTeam()) {
+      text = SERIES_OF_A_TOKEN.matcher(text).replaceAll("");
+    }
+    return Reply.of(200, PROMETHEUS_TEXT, text.getBytes(UTF_8));
   }
 
   private static Reply description() throws IOException {

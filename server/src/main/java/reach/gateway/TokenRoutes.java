@@ -25,7 +25,7 @@ import reach.manifest.Token;
 import reach.manifest.client.Administration;
 
 /// Serves `/v1/tokens`.
-record TokenRoutes(Backend backend, IssuedSecrets tags) {
+record TokenRoutes(Backend backend) {
   static final Fields TOKEN =
       new Fields(
           Map.of(
@@ -49,7 +49,11 @@ record TokenRoutes(Backend backend, IssuedSecrets tags) {
     Token wanted = tokenIn(idempotency.readJson(TOKEN));
     Deadline deadline = exchange.deadline();
     Administration admin = idempotency.administration();
-    Runnable checkIssuer = () -> exchange.checkToken(deadline);
+    Runnable checkIssuer =
+        () -> {
+          exchange.checkToken(deadline);
+          exchange.caller().requireToOutlast(wanted);
+        };
     IdempotencyKey key = idempotency.request(null).key();
     if (key == null) {
       return Reply.json(201, shown(wanted, admin.createToken(wanted, checkIssuer, deadline)));
@@ -58,15 +62,15 @@ record TokenRoutes(Backend backend, IssuedSecrets tags) {
     boolean issuerIsSafe =
         exchange.caller().bearer() != null
             && IssuedSecrets.isLasting(Bearer.tokenIn(authorization));
-    var keyed = new KeyedSecret(tags, authorization, issuerIsSafe, idempotency.keyOrUnique(), key);
+    var keyed = new KeyedSecret(authorization, issuerIsSafe, idempotency.keyOrUnique(), key);
     try {
       String secret = admin.createToken(wanted, keyed::at, checkIssuer, deadline);
       return Reply.json(201, shown(wanted, secret));
     } catch (Refusal refusal) {
       Saved first = idempotency.settle(refusal);
       // The key is kept with one more than the view that its first copy named.
-      Administration.Recalled made = admin.recallToken(keyed.candidates(first.snapshot() - 1));
-      return Idempotency.reply(first, 201, shown(made.token(), made.secret()));
+      String secret = keyed.at(first.snapshot() - 1);
+      return Idempotency.reply(first, 201, shown(admin.recallToken(secret), secret));
     }
   }
 

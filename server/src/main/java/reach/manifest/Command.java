@@ -208,7 +208,15 @@ public sealed interface Command {
   record StepVoters(long version) implements Command {}
 
   /// Ends the membership of a drained node that has no vote. A repeat does nothing.
-  record Forget(String node) implements Command {}
+  ///
+  /// @param viewVersion the view in which the sender saw another gateway run. With it, a name that
+  ///   is no member's is kept from joining. Absent below format level 9.
+  record Forget(String node, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long viewVersion)
+      implements Command {
+    public Forget(String node) {
+      this(node, null);
+    }
+  }
 
   /// Adds a token, unless the view has changed since `viewVersion`. Without that test, a delayed
   /// repeat could bring back a token that has been revoked.

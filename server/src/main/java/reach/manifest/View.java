@@ -21,7 +21,7 @@ import reach.wire.FormatLevel;
 /// @param undrainedIn the last version that ended a drain
 /// @param raisedTo see [#level]; absent at the first
 /// @param voters absent while they are the founders
-/// @param forgotten the drained nodes that are members no longer
+/// @param forgotten the nodes that are members no longer, or may never be
 public record View(
     long version,
     List<Member> joined,

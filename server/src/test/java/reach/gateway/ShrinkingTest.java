@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -254,7 +255,9 @@ class ShrinkingTest extends WithStores {
     String name = prefix.replace("/", "");
     String wanted =
         "{'name': '%s', 'role': 'producer', 'prefixes': ['%s']}".formatted(name, prefix);
-    return json(server.send(keyed(name, "/v1/tokens", wanted)), 201).get("token").asString();
+    return json(server.send(keyed(UUID.randomUUID().toString(), "/v1/tokens", wanted)), 201)
+        .get("token")
+        .asString();
   }
 
   private JsonNode as(String token, String path, String body) {

@@ -234,8 +234,9 @@ class TeamTokensTest extends WithGateway {
   void theAnswerItsReplayAndTheListShowPrefixesAndExpiry() {
     String body = "{'name':'a','role':'planner','prefixes':['x/'],'expires_seconds':600}";
     Instant before = Instant.now();
-    JsonNode made = json(call("POST /v1/tokens", TestGateway.TOKEN, body, "key"), 201);
-    assertThat(json(call("POST /v1/tokens", TestGateway.TOKEN, body, "key"), 201)).isEqualTo(made);
+    String key = UUID.randomUUID().toString();
+    JsonNode made = json(call("POST /v1/tokens", TestGateway.TOKEN, body, key), 201);
+    assertThat(json(call("POST /v1/tokens", TestGateway.TOKEN, body, key), 201)).isEqualTo(made);
 
     String end = made.get("expires_at").asString();
     assertThat(Instant.parse(end))
@@ -243,6 +244,26 @@ class TeamTokensTest extends WithGateway {
     assertThat(server.get("/v1/tokens").body().replace('"', '\''))
         .isEqualTo("{'tokens':[" + body.replace("}", ",'expires_at':'" + end + "'}]}"));
     json(call("GET /v1/snapshot", made.get("token").asString(), ""), 200);
+  }
+
+  @Test
+  void noTokenMakesOneThatOutlivesIt() {
+    String brief = issue("brief", "operator", ",'expires_seconds':600");
+    for (String term : List.of("", ",'expires_seconds':601")) {
+      String wanted = "{'name':'heir','role':'planner'" + term + "}";
+      assertThat(problem(call("POST /v1/tokens", brief, wanted), 403)).contains("expires at");
+      var keyless =
+          server
+              .anonymous("/v1/tokens")
+              .header("Authorization", "Bearer " + brief)
+              .POST(BodyPublishers.ofString(wanted.replace('\'', '"')));
+      problem(server.send(keyless), 403);
+    }
+    assertThat(server.get("/v1/tokens").body()).doesNotContain("heir");
+
+    json(
+        call("POST /v1/tokens", brief, "{'name':'heir','role':'planner','expires_seconds':60}"),
+        201);
   }
 
   @Test

@@ -7,11 +7,16 @@ import static reach.gateway.TestGateway.problem;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import reach.base.Deadline;
 import reach.cluster.Authority;
 import reach.cluster.IssuedSecrets;
+import reach.cluster.Secrets;
 import reach.manifest.IdempotencyKey;
+import reach.manifest.Token;
+import reach.manifest.client.Administration;
 import reach.wire.FormatLevel;
 
 /// What a copy of a voter's folder is worth to its holder.
@@ -20,54 +25,64 @@ class TokenSecretsTest extends WithGateway {
 
   @Test
   void whatAVoterStoresDoesNotSettleTheSecret() {
-    FormatLevel.learn(FormatLevel.SECOND);
     var stored = new IdempotencyKey(1, 2, 3);
-    var tags = new IssuedSecrets("");
 
-    assertThat(new KeyedSecret(tags, "Bearer founding", false, RANDOM_KEY + "a", stored).at(4))
-        .isNotEqualTo(
-            new KeyedSecret(tags, "Bearer founding", false, RANDOM_KEY + "b", stored).at(4));
+    assertThat(new KeyedSecret("Bearer founding", false, RANDOM_KEY + "a", stored).at(4))
+        .isNotEqualTo(new KeyedSecret("Bearer founding", false, RANDOM_KEY + "b", stored).at(4));
   }
 
   @Test
   void aRetryShowsTheSameSecretAfterAnUpgrade() {
-    String before = issue(TestGateway.TOKEN, "ann", "k");
-    FormatLevel.learn(FormatLevel.SECOND);
-    String after = issue(TestGateway.TOKEN, "bob", RANDOM_KEY);
+    String before = issue(TestGateway.TOKEN, "ann", RANDOM_KEY);
+    FormatLevel.learn(FormatLevel.NEWEST);
 
-    assertThat(issue(TestGateway.TOKEN, "ann", "k")).isEqualTo(before);
-    assertThat(issue(TestGateway.TOKEN, "bob", RANDOM_KEY)).isEqualTo(after);
+    assertThat(issue(TestGateway.TOKEN, "ann", RANDOM_KEY)).isEqualTo(before);
+  }
+
+  @Test
+  void noTokenIsMadeThatAFolderCouldGive() {
+    for (String issuer : List.of(TestGateway.TOKEN, issuedByAnEarlierRelease("old", ""))) {
+      assertThat(problem(ask(issuer, "guessable", "k"), 400)).contains("random");
+    }
+    assertThat(server.get("/v1/tokens").body()).doesNotContain("guessable");
   }
 
   @Test
   void aNewAuthorityEndsJustTheTokensThatAFolderCouldGive() throws IOException {
-    String old = issue(TestGateway.TOKEN, "old", RANDOM_KEY + "-old");
-    FormatLevel.learn(FormatLevel.SECOND);
+    String old = issuedByAnEarlierRelease("old", "");
     String safe = issue(TestGateway.TOKEN, "safe", RANDOM_KEY);
     List<String> lasting =
         List.of(
             safe,
+            issue(TestGateway.TOKEN, "no-dashes", RANDOM_KEY.replace("-", "")),
             issue(safe, "by-safe", "k1"),
+            issue(old, "by-old", RANDOM_KEY + "-2"),
             json(server.post("/v1/tokens", operator("keyless")), 201).get("token").asString());
-    List<String> exposed =
-        List.of(old, issue(old, "by-old", "k2"), issue(TestGateway.TOKEN, "guessable", "k3"));
 
     replaceAuthority();
 
     lasting.forEach(secret -> json(use(secret), 200));
-    exposed.forEach(secret -> assertThat(problem(use(secret), 401)).contains("authority"));
+    assertThat(problem(use(old), 401)).contains("authority");
   }
 
   @Test
-  void aTokenWithAGuessableKeyLastsUntilTheNextAuthority() throws IOException {
-    FormatLevel.learn(FormatLevel.SECOND);
+  void anEarlierReleasesTokenWithAGuessableKeyLastsUntilTheNextAuthority() throws IOException {
     replaceAuthority();
-    String secret = issue(TestGateway.TOKEN, "guessable", "k");
+    String secret = issuedByAnEarlierRelease("guessable", IssuedSecrets.read(dir).generation());
     json(use(secret), 200);
 
     replaceAuthority();
 
     problem(use(secret), 401);
+  }
+
+  private String issuedByAnEarlierRelease(String name, String tag) {
+    return new Administration(server.backend.manifest())
+        .createToken(
+            new Token(name, Token.Role.OPERATOR, ""),
+            _ -> tag + Secrets.derive("founding", name),
+            () -> {},
+            Deadline.after(Duration.ofSeconds(30)));
   }
 
   private void replaceAuthority() throws IOException {
@@ -79,13 +94,16 @@ class TokenSecretsTest extends WithGateway {
   }
 
   private String issue(String issuer, String name, String key) {
-    var request =
+    return json(ask(issuer, name, key), 201).get("token").asString();
+  }
+
+  private HttpResponse<String> ask(String issuer, String name, String key) {
+    return server.send(
         server
             .anonymous("/v1/tokens")
             .header("Authorization", "Bearer " + issuer)
             .header("Idempotency-Key", key)
-            .POST(BodyPublishers.ofString(operator(name)));
-    return json(server.send(request), 201).get("token").asString();
+            .POST(BodyPublishers.ofString(operator(name))));
   }
 
   private static String operator(String name) {

@@ -54,10 +54,21 @@ class TeamsIT extends WithCluster {
         for (String path : List.of("/v1/status", "/metrics")) {
           assertThat(new String(team.get(path, byte[].class), UTF_8)).doesNotContain("secret");
         }
+        assertThat(metrics(folder().token())).contains("token=\"agency\"");
+        assertThat(metrics(secret)).contains("route=\"").doesNotContain("token=");
       }
     }
     checkAProducersCommands();
     assertThat(count("acme-secret/cars")).isEqualTo(40);
+  }
+
+  /// Those of every gateway.
+  private String metrics(String token) throws Exception {
+    var text = new StringBuilder();
+    for (int node = 0; node < 3; node++) {
+      text.append(get(node, "/metrics", token).body());
+    }
+    return text.toString();
   }
 
   private void checkAProducersCommands() throws Exception {

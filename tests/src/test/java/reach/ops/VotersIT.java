@@ -83,6 +83,22 @@ class VotersIT extends WithCluster {
     assertThat(folder().blueprint().members().getLast().roles()).contains(Role.LOG);
   }
 
+  @Test
+  void aNodeThatIsForgottenBeforeItJoinsStaysOut() throws Exception {
+    up("--nodes", 3, "--port", TestPorts.reserve()).succeeded();
+    Blueprint before = folder().blueprint();
+    folder().build(before.with(LocalRoles.newcomers(before.members(), Set.of(), 4)));
+    run("forget", "n3").succeeded();
+
+    start(3);
+
+    await()
+        .atMost(WAIT)
+        .ignoreExceptions()
+        .until(() -> get(3, "/readyz").body().contains("forgotten"));
+    assertThat(run("status").succeeded()).doesNotContain("n3");
+  }
+
   private Outcome voter(Object... arguments) {
     return Outcome.of(
         Stream.of(List.of("voter"), List.of(arguments), List.of("--dir", dir()))

@@ -57,14 +57,6 @@ public record Blueprint(
   }
 
   public Blueprint with(List<Member> newcomers) {
-    return withAdded(Stream.concat(added.stream(), newcomers.stream()).toList());
-  }
-
-  public Blueprint without(Member newcomer) {
-    return withAdded(added.stream().filter(member -> !member.equals(newcomer)).toList());
-  }
-
-  private Blueprint withAdded(List<Member> all) {
     return new Blueprint(
         version,
         clusterId,
@@ -76,7 +68,7 @@ public record Blueprint(
         deadSeconds,
         javaOptions,
         founders,
-        all);
+        Stream.concat(added.stream(), newcomers.stream()).toList());
   }
 
   /// The addresses that serve the HTTP interface.

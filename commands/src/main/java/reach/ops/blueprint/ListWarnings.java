@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import reach.cluster.Member;
 import reach.cluster.Role;
@@ -16,12 +17,15 @@ public final class ListWarnings {
   private ListWarnings() {}
 
   /// Nodes that have left the list are taken to be drained, and count for no role.
+  ///
+  /// @param members those that are not forgotten
   public static List<String> of(List<Member> members, List<Member> lines) {
-    Set<String> names = lines.stream().map(Member::name).collect(Collectors.toSet());
+    Set<String> names =
+        lines.stream().map(Member::name).collect(Collectors.toCollection(TreeSet::new));
     List<String> warnings = new ArrayList<>();
     List<Member> listed = new ArrayList<>();
     for (Member member : members) {
-      if (names.contains(member.name())) {
+      if (names.remove(member.name())) {
         listed.add(member);
       } else {
         warnings.add(
@@ -29,6 +33,11 @@ public final class ListWarnings {
                 .formatted(member.name()));
       }
     }
+    names.forEach(
+        name ->
+            warnings.add(
+                "%s is forgotten, so it stays out of the cluster; drop its line, or give it another host or port to make a new node"
+                    .formatted(name)));
     shortage(listed, Role.CATALOG, 5, 3).ifPresent(warnings::add);
     shortage(listed, Role.LOG, RoleCounts.MIN_STORAGE_NODES, 3).ifPresent(warnings::add);
     shortage(listed, Role.SHARD, RoleCounts.MIN_STORAGE_NODES, 3).ifPresent(warnings::add);

@@ -182,18 +182,6 @@ public final class ClusterFolder {
   /// Takes a node off `cluster.json`, now and whenever that is written again.
   public void forget(Blueprint blueprint, Member member) throws IOException {
     OwnFiles.write(OwnFiles.createFolder(dir.resolve(FORGOTTEN)).resolve(member.name()), "");
-    unlist(blueprint, member);
-  }
-
-  /// Undoes the adding of a node that never joined, so that its line may come again. Its folder
-  /// stays, but cannot be started until [#build] has made it anew.
-  public void takeBack(Blueprint blueprint, Member member) throws IOException {
-    unlist(blueprint, member);
-    Files.deleteIfExists(node(member).resolve(NodeFile.NAME));
-    OwnFiles.write(dir.resolve(BLUEPRINT), SettingsFile.format(blueprint.without(member)));
-  }
-
-  private void unlist(Blueprint blueprint, Member member) throws IOException {
     Path file = dir.resolve(LISTING);
     if (Files.exists(file) && Json.MAPPER.readTree(file) instanceof ObjectNode listing) {
       listing

@@ -1,11 +1,9 @@
 package reach.manifest.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -38,6 +36,7 @@ import reach.manifest.machine.ViewChanges;
 import reach.manifest.machine.VoterChanges;
 import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 
 /// What an operator asks of the catalog: rollouts, tokens, drains and the cluster's status.
 public record Administration(ManifestClient manifest, @Nullable Sender sender) {
@@ -124,8 +123,9 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   ///
   /// @param wanted the token, but for its secret
   /// @param secretAt gives that from the version of the view that the token is added to
-  /// @param checkIssuer refuses if the caller's own token is revoked. It runs after the view is
-  ///   read, and a revocation changes the view, so no token is made after its maker's revocation.
+  /// @param checkIssuer refuses if the caller's own token may not make it. It runs after the view
+  ///   is read, and a revocation changes the view, so no token is made after its maker's
+  ///   revocation.
   public String createToken(
       Token wanted, LongFunction<String> secretAt, Runnable checkIssuer, Deadline deadline) {
     // A token that cannot be confirmed would take its name, and its secret might be lost.
@@ -168,17 +168,11 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
     }
   }
 
-  public record Recalled(Token token, String secret) {}
-
-  /// The token that another copy of this request made.
-  ///
-  /// @param secrets those that it may have been given
-  public Recalled recallToken(List<String> secrets) {
-    Map<String, String> byDigest =
-        secrets.stream().collect(Collectors.toMap(Token::digest, secret -> secret));
+  /// The token that another copy of this request made with a secret.
+  public Token recallToken(String secret) {
+    String digest = Token.digest(secret);
     return manifest.layout().view().tokens().stream()
-        .filter(token -> byDigest.containsKey(token.sha256()) && !token.hasExpired())
-        .map(token -> new Recalled(token, requireNonNull(byDigest.get(token.sha256()))))
+        .filter(token -> token.sha256().equals(digest) && !token.hasExpired())
         .findAny()
         .orElseThrow(
             () ->
@@ -311,23 +305,41 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   }
 
   /// Drops a drained node that has no vote from the members, for good.
-  public void forget(String node, Deadline deadline) {
-    manifest.head(deadline);
-    Layout known = manifest.layout();
+  ///
+  /// @param unjoined whether a name that is no member's is meant, and is to be kept from joining
+  public void forget(String node, boolean unjoined, Deadline deadline) {
+    manifest.retrying(
+        deadline,
+        Reason.STALE,
+        () -> {
+          manifest.head(deadline);
+          Layout known = manifest.layout();
+          boolean raised = known.view().level() >= FormatLevel.THIRD;
+          if (!unjoined || known.member(node).isPresent() || known.isForgotten(node)) {
+            requireRetired(known, node, deadline);
+          } else if (!raised) {
+            throw new Refusal(
+                Reason.CONFLICT,
+                node + " has not joined, and can be kept out only after `reach upgrade`");
+          }
+          return submitAndMark(
+              new Command.Forget(node, raised ? known.view().version() : null), deadline);
+        });
+    LOG.info("Forgot the node {}", node);
+  }
+
+  private void requireRetired(Layout known, String node, Deadline deadline) {
     var _ = ViewChanges.forget(known, node);
-    ViewChanges.requireAnotherGateway(known, node);
     if (manifest.isDeputy(node)) {
       throw new Refusal(
           Reason.CONFLICT, node + " is a deputy, and must keep running although it is drained");
     }
     ClusterStatus status = status(deadline);
-    ViewChanges.requireAnotherLiveGateway(status, node);
+    ViewChanges.requireAnotherLiveGateway(known, status, node);
     // Only its reports show whether it has the last copy of a group that has moved on.
     if (status.nodes().stream().anyMatch(each -> each.name().equals(node) && !each.drained())) {
       throw ViewChanges.notDrained(node);
     }
-    submitAndMark(new Command.Forget(node), deadline);
-    LOG.info("Forgot the node {}", node);
   }
 
   private Set<String> down(Deadline deadline) {

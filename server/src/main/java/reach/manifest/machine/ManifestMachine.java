@@ -479,7 +479,7 @@ public final class ManifestMachine implements StateMachine {
           change(ViewChanges.beginWith(layout, added, gone));
         }
       }
-      case Command.Forget(String node) -> forget(node);
+      case Command.Forget(String node, var decidedOn) -> forget(decidedOn, node);
       case Command.Drain(String node) -> change(ViewChanges.drain(layout, node));
       case Command.SetDraining(long decidedOn, String node, boolean draining) -> {
         View next = ViewChanges.setDraining(layout, decidedOn, node, draining);
@@ -564,8 +564,8 @@ public final class ManifestMachine implements StateMachine {
     }
   }
 
-  private void forget(String node) {
-    View next = ViewChanges.forget(layout, node);
+  private void forget(@Nullable Long decidedOn, String node) {
+    View next = ViewChanges.forget(layout, decidedOn, node);
     if (next.placements().stream().anyMatch(placement -> placement.keepers().contains(node))
         || log.page(0, Integer.MAX_VALUE).blocks().stream()
             .anyMatch(block -> block.holders().contains(node))) {

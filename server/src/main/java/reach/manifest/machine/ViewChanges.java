@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
@@ -96,6 +97,20 @@ public final class ViewChanges {
         : view;
   }
 
+  /// See [reach.manifest.Command.Forget].
+  static View forget(Layout layout, @Nullable Long decidedOn, String node) {
+    if (decidedOn == null || layout.isForgotten(node)) {
+      return forget(layout, node);
+    }
+    View view = layout.view();
+    if (decidedOn != view.version()) {
+      throw new Refusal(Reason.STALE, "the members may have changed");
+    }
+    return layout.member(node).isPresent()
+        ? forget(layout, node)
+        : view.withForgotten(plus(view.forgotten(), node));
+  }
+
   public static View forget(Layout layout, String node) {
     if (layout.isForgotten(node)) {
       return layout.view();
@@ -114,8 +129,7 @@ public final class ViewChanges {
     return layout.view().withForgotten(plus(layout.view().forgotten(), node));
   }
 
-  /// Refuses to forget the last gateway. Below format level 8, only the sender checks this.
-  public static void requireAnotherGateway(Layout layout, String node) {
+  private static void requireAnotherGateway(Layout layout, String node) {
     var gateways = layout.members().stream().filter(each -> each.has(Role.GATEWAY));
     if (gateways.map(Member::name).toList().equals(List.of(node))) {
       throw new Refusal(Reason.CONFLICT, node + " is the last gateway; add another first");
@@ -124,10 +138,15 @@ public final class ViewChanges {
 
   /// Refuses to forget the only gateway that runs, since the others may be retired. As with
   /// [#requireLiveSuccessors], the sender checks this.
-  public static void requireAnotherLiveGateway(ClusterStatus status, String node) {
+  ///
+  /// @param status may still list a node that the layout has forgotten
+  public static void requireAnotherLiveGateway(Layout layout, ClusterStatus status, String node) {
     var live =
-        status.nodes().stream().filter(each -> each.alive() && each.roles().contains(Role.GATEWAY));
-    if (live.map(ClusterStatus.Node::name).toList().equals(List.of(node))) {
+        status.nodes().stream()
+            .filter(each -> each.alive() && each.roles().contains(Role.GATEWAY))
+            .map(ClusterStatus.Node::name)
+            .filter(not(layout::isForgotten));
+    if (live.toList().equals(List.of(node))) {
       throw new Refusal(
           Reason.CONFLICT, node + " is the last gateway that runs; start or add another first");
     }

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Reason;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
@@ -121,40 +120,40 @@ class VoterChangesTest {
 
   @Test
   void norIsTheLastOneThatRuns() {
-    var status =
-        new ClusterStatus(
-            true,
-            "n0",
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            List.of(),
-            List.of(drainedGateway("g0", false), drainedGateway("g1", true)),
-            null,
-            List.of(),
-            null);
+    ClusterStatus status = statusOf(drainedGateway("g0", false), drainedGateway("g1", true));
 
-    ViewChanges.requireAnotherLiveGateway(status, "g0");
-    assertThatThrownBy(() -> ViewChanges.requireAnotherLiveGateway(status, "g1"))
+    ViewChanges.requireAnotherLiveGateway(machine.layout(), status, "g0");
+    assertThatThrownBy(() -> ViewChanges.requireAnotherLiveGateway(machine.layout(), status, "g1"))
         .hasMessageContaining("is the last gateway that runs");
   }
 
   @Test
-  @ExpectedToFail("only the sender knows who runs, and the command names no view")
   void twoForgetsAtOnceLeaveAGatewayThatRuns() {
     apply(new Command.Found("first"));
     for (String node : List.of("retired", "g0", "g1")) {
       apply(new Command.Boot(new Member(node, List.of(Role.GATEWAY), node, node, 1), null));
       apply(new Command.Drain(node));
     }
-
     // Both senders have seen the other gateway run.
-    List.of(new Command.Forget("g0"), new Command.Forget("g1")).forEach(this::apply);
+    long seen = machine.layout().view().version();
+    ClusterStatus status =
+        statusOf(
+            drainedGateway("retired", false),
+            drainedGateway("g0", true),
+            drainedGateway("g1", true));
 
-    assertThat(machine.layout().named(List.of("g0", "g1"))).isNotEmpty();
+    assertThat(apply(new Command.Forget("g0", seen)).refused()).isNull();
+    assertThat(apply(new Command.Forget("g1", seen)).refused()).isEqualTo(Reason.STALE);
+
+    assertThat(apply(new Command.Forget("g0", seen)).refused()).as("a repeat").isNull();
+    assertThatThrownBy(() -> ViewChanges.requireAnotherLiveGateway(machine.layout(), status, "g1"))
+        .hasMessageContaining("is the last gateway that runs");
+    assertThat(machine.layout().member("g1")).isPresent();
+  }
+
+  private static ClusterStatus statusOf(ClusterStatus.Node... nodes) {
+    return new ClusterStatus(
+        true, "n0", 0, 0, 0, 0, 0, 0, List.of(), List.of(nodes), null, List.of(), null);
   }
 
   private static ClusterStatus.Node drainedGateway(String name, boolean alive) {
@@ -163,10 +162,9 @@ class VoterChangesTest {
   }
 
   @Test
-  @ExpectedToFail("the catalog does not hear of a line that is taken back")
   void aNodeThatIsForgottenBeforeItJoinsStaysOut() {
     apply(new Command.Found("first"));
-    apply(new Command.Forget("late"));
+    apply(new Command.Forget("late", machine.layout().view().version()));
     apply(new Command.Boot(new Member("late", List.of(Role.LOG), "late", "late", 1), null));
 
     assertThat(machine.layout().member("late")).isEmpty();
