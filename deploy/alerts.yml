@@ -75,8 +75,15 @@ groups:
         annotations:
           summary: Households take over 75% of a shard node's room for them. At 100%, no pairs can be added.
 
+      - alert: ReachDateJumped
+        expr: max by (job) (reach_expiry_unconfirmed_days) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The date has jumped, and expiry waits until an operator confirms it or mends the clocks.
+
       - alert: ReachExpiryLagging
-        expr: max by (job) (reach_expiry_lag_seconds) > 12 * 3600
+        expr: max by (job) (reach_expiry_lag_seconds) > 12 * 3600 unless max by (job) (reach_expiry_unconfirmed_days) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -54,7 +54,7 @@ A segment may get its name and its first pairs while a rule is on its way. Those
 
 A date that is behind deletes data too: after ten days of outage, a batch that took the catalog's old date would expire ten days early. So the leader does not merely advance the date. A gateway has the voters' word, at most a second old and never past their midnight, before it dates anything.
 
-The median of the voters' days would stay available with one down and one wrong, but could then be behind. So a majority must show the same day, or there is none. The date may go back, or one mistake on most voters would drop every dated batch for good.
+The median of the voters' days would stay available with one down and one wrong, but could then be behind. So a majority must show the same day, or there is none. The date may go back, or one mistake on most voters would drop every dated batch for good. A jump ahead [waits for an operator](date-jumps.md).
 
 ## The pace of a sweep
 

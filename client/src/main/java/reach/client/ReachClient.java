@@ -357,6 +357,14 @@ public final class ReachClient implements AutoCloseable {
     return change("POST", "/v1/expiry", new ExpiryRule(prefix, days), Latest.class).snapshot();
   }
 
+  /// Lets expiry go on after the cluster's date has jumped, so that what is due by then is removed
+  /// for good. It is refused as `CONFLICT` unless most voters' clocks show this date.
+  ///
+  /// @param today in UTC
+  public void confirmDate(LocalDate today) {
+    post("/v1/expiry/date", Map.of("date", today.toString()), byte[].class);
+  }
+
   public List<ExpiryRule> expiryRules() {
     return get("/v1/expiry", Rules.class).rules();
   }

@@ -1,5 +1,6 @@
 package reach.cli;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -12,13 +13,20 @@ import reach.client.ReachClient;
 
 @Command(
     name = "expire",
-    description = "Lists the rules by which pairs expire, or sets or ends one.",
+    description = "Lists the rules by which pairs expire, sets or ends one, or confirms the date.",
     sortOptions = false)
 public final class ExpireCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
 
   @ArgGroup(exclusive = false)
   private @Nullable Rule rule;
+
+  @Option(
+      names = "--confirm-date",
+      paramLabel = "YYYY-MM-DD",
+      description =
+          "Today's date in UTC, when `status` says that it has jumped. What is due by then is removed for good.")
+  private @Nullable LocalDate today;
 
   private static final class Rule {
     @Option(
@@ -43,6 +51,10 @@ public final class ExpireCommand implements Callable<Integer> {
 
   private int setAndList() {
     try (ReachClient client = connection.open()) {
+      if (today != null) {
+        client.confirmDate(today);
+        Terminal.result("Today is %s, and pairs expire by that date.".formatted(today));
+      }
       if (rule != null) {
         try (var before = new SnapshotBefore(client::snapshot)) {
           long snapshot = client.setExpiry(rule.prefix, rule.days);

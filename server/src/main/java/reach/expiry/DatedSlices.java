@@ -14,6 +14,7 @@ final class DatedSlices {
   private final int day;
   private int expired;
 
+  /// @param today the date by which pairs expire
   DatedSlices(Coverage coverage, int day, int today) {
     covered = coverage.all();
     isDue = coverage.dueAt(today - day);

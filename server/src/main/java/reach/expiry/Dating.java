@@ -32,11 +32,12 @@ public record Dating(ExpiryClient expiry, Dictionary dictionary, int groups) {
       BlockParts parts, boolean staged, @Nullable LocalDate named, Deadline deadline) {
     Expiry state = expiry.known();
     if (named != null && Days.of(named) > state.today() + 1) {
-      state = expiry.dated(deadline);
+      VotedDate date = expiry.date(deadline);
       require(
-          Days.of(named) <= state.today() + 1,
+          Days.of(named) <= date.day() + 1,
           "day is %s, but it must not be after tomorrow, %s"
-              .formatted(named, Days.dateOf(state.today() + 1)));
+              .formatted(named, Days.dateOf(date.day() + 1)));
+      state = date.state();
     }
     if (staged ? named == null : state.rules().isEmpty()) {
       return new DatedParts(parts, state.terms());
@@ -47,9 +48,10 @@ public record Dating(ExpiryClient expiry, Dictionary dictionary, int groups) {
     if (!expires && !staged) {
       return new DatedParts(parts, state.terms());
     }
-    state = expires ? expiry.dated(deadline) : state;
+    VotedDate date = expires ? expiry.date(deadline) : new VotedDate(state.today(), state);
+    state = date.state();
     // A store keeps a tree for each day of a load.
-    int day = named == null ? state.today() : Math.max(Days.of(named), dueUnderAnyRule(state));
+    int day = named == null ? date.day() : Math.max(Days.of(named), dueUnderAnyRule(state));
     var dated = new DatedSlices(coverageOf(state), day, state.today());
     byte[][] written = slices.stream().map(dated::write).toArray(byte[][]::new);
     Expiry.Terms terms = expires ? state.datedTerms() : state.terms();
@@ -73,14 +75,15 @@ public record Dating(ExpiryClient expiry, Dictionary dictionary, int groups) {
     RoaringBitmap segments = contents.readSegments();
     SortedMap<Integer, RoaringBitmap> byDays = new TreeMap<>();
     if (!RoaringBitmap.intersects(segments, coverageOf(state).all())) {
-      return new LoadRules(state, state.terms().forLoadOf(contents.rows()), byDays);
+      var unused = new VotedDate(state.today(), state);
+      return new LoadRules(unused, state.terms().forLoadOf(contents.rows()), byDays);
     }
-    state = expiry.dated(deadline);
-    Coverage coverage = coverageOf(state);
+    VotedDate date = expiry.date(deadline);
+    Coverage coverage = coverageOf(date.state());
     for (int segment : RoaringBitmap.and(segments, coverage.all())) {
       byDays.computeIfAbsent(coverage.daysOf(segment), _ -> new RoaringBitmap()).add(segment);
     }
-    return new LoadRules(state, state.datedTerms().forLoadOf(contents.rows()), byDays);
+    return new LoadRules(date, date.state().datedTerms().forLoadOf(contents.rows()), byDays);
   }
 
   /// Commits a load. Its batches may have become due since they came.
@@ -97,14 +100,13 @@ public record Dating(ExpiryClient expiry, Dictionary dictionary, int groups) {
       changes.add(new Change.Commit(load));
       return sharing(changes, rules.terms());
     }
-    Expiry state = rules.state();
+    VotedDate date = rules.date();
     if (resetsDays) {
       // The load's days raise this one. Over no day at all, a replica of 0.7.0 would lose them.
-      changes.add(new Change.Redate(dueUnderAnyRule(state), segments));
+      changes.add(new Change.Redate(dueUnderAnyRule(date.state()), segments));
     }
-    int today = state.today();
-    changes.add(new Change.Commit(load, today, segments));
-    rules.byDays().forEach((days, some) -> changes.add(new Change.Expire(today, days, some)));
+    changes.add(new Change.Commit(load, date.day(), segments));
+    rules.byDays().forEach((days, some) -> changes.add(date.expire(days, some)));
     return sharing(changes, rules.terms());
   }
 
@@ -119,7 +121,8 @@ public record Dating(ExpiryClient expiry, Dictionary dictionary, int groups) {
   ///   go in the same snapshot. Otherwise that is left to the rule's sweep.
   public DatedParts rule(
       ExpiryRule rule, Predicate<RoaringBitmap> fitOneChange, Deadline deadline) {
-    Expiry state = expiry.dated(deadline);
+    VotedDate date = expiry.date(deadline);
+    Expiry state = date.state();
     dictionary.sync(deadline);
     Coverage coverage = coverageOf(state);
     int before = coverage.daysOf(rule.prefix());
@@ -128,10 +131,10 @@ public record Dating(ExpiryClient expiry, Dictionary dictionary, int groups) {
     segments.runOptimize();
     BlockParts parts = BlockParts.sharing(groups);
     if ((before == 0) != (after == 0)) {
-      int day = after == 0 ? Days.NONE : state.today();
+      int day = after == 0 ? Days.NONE : date.day();
       parts = BlockParts.sharing(groups, new Change.Redate(day, segments));
     } else if (after < before && fitOneChange.test(segments)) {
-      parts = BlockParts.sharing(groups, new Change.Expire(state.today(), after, segments));
+      parts = BlockParts.sharing(groups, date.expire(after, segments));
     }
     return new DatedParts(parts, state.datedTerms());
   }

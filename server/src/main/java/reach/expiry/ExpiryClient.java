@@ -2,8 +2,10 @@ package reach.expiry;
 
 import java.time.Duration;
 import java.time.InstantSource;
+import java.time.LocalDate;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import reach.base.Deadline;
@@ -12,6 +14,7 @@ import reach.base.Refusal;
 import reach.change.Days;
 import reach.manifest.Command;
 import reach.manifest.Expiry;
+import reach.manifest.Restore;
 import reach.manifest.client.ManifestClient;
 import reach.runtime.Coalescer;
 import reach.runtime.Retry;
@@ -29,8 +32,9 @@ public final class ExpiryClient {
   private final InstantSource clock;
   private final Function<Deadline, DateVote.Reading> agreedDay;
   private final Coalescer.Read<Expiry> reads;
-  private final Coalescer.Read<Expiry> votes;
+  private final Coalescer.Read<VotedDate> votes;
   private volatile Expiry known = Expiry.NONE;
+  private volatile VotedDate voted = new VotedDate(Days.NONE, Expiry.NONE);
   private volatile Deadline dateTrusted;
   private volatile long readNanos;
 
@@ -60,12 +64,54 @@ public final class ExpiryClient {
     return retrying(reads, deadline);
   }
 
-  /// One whose date is right. The catalog's own is old after an outage, or if nothing has needed
-  /// it, and a pair that was given that day would expire early.
-  public Expiry dated(Deadline deadline) {
+  /// The voters' date. The catalog's own is old after an outage, or if nothing has needed it, and a
+  /// pair that was given that day would expire early.
+  public VotedDate date(Deadline deadline) {
+    return trustedDate().orElseGet(() -> retrying(votes, deadline));
+  }
+
+  private Optional<VotedDate> trustedDate() {
     boolean trusted = !dateTrusted.passed();
-    Expiry last = known;
-    return trusted && last.today() == Days.at(clock.instant()) ? last : retrying(votes, deadline);
+    return lastDate().filter(last -> trusted && last.day() == Days.at(clock.instant()));
+  }
+
+  /// The last vote, unless the catalog's date has moved since.
+  private Optional<VotedDate> lastDate() {
+    VotedDate last = voted;
+    Expiry state = known;
+    return last.state().today() == state.today()
+        ? Optional.of(new VotedDate(last.day(), state))
+        : Optional.empty();
+  }
+
+  /// The date for a report, if any rule depends on it. Where the voters do not tell it in time, it
+  /// is the last that they told.
+  public Optional<VotedDate> dateForReport(Deadline deadline) {
+    try {
+      return reads.get(deadline).rules().isEmpty()
+          ? Optional.empty()
+          : trustedDate().or(() -> Optional.of(votes.get(deadline)));
+    } catch (Refusal _) {
+      return lastDate().filter(last -> !last.state().rules().isEmpty());
+    }
+  }
+
+  /// Lets pairs expire by a date that has jumped. It must be the one that the voters show now, so a
+  /// late or repeated call confirms no other.
+  public void confirm(LocalDate named, Deadline deadline) {
+    while (true) {
+      VotedDate date = retrying(votes, deadline);
+      if (date.day() != Days.of(named)) {
+        throw new Refusal(
+            Reason.CONFLICT,
+            "most voters' clocks show %s in UTC, so %s is not confirmed. If they are wrong, mend them."
+                .formatted(Days.dateOf(date.day()), named));
+      }
+      if (date.unconfirmedDays() == 0 && read(deadline).today() == date.day()) {
+        return;
+      }
+      manifest.submit(new Command.SetDate(date.state().today(), date.day()), deadline);
+    }
   }
 
   /// Makes a change, and again whenever its terms turn out to be old.
@@ -107,7 +153,7 @@ public final class ExpiryClient {
                 Math::max));
   }
 
-  private Expiry retrying(Coalescer.Read<Expiry> read, Deadline deadline) {
+  private <T> T retrying(Coalescer.Read<T> read, Deadline deadline) {
     return Retry.until(
         scheduler, deadline, Retry.SOON, Reason.UNAVAILABLE::equals, () -> read.get(deadline));
   }
@@ -120,18 +166,32 @@ public final class ExpiryClient {
     return fresh;
   }
 
-  private Expiry setDate() {
+  private VotedDate setDate() {
     long startNanos = scheduler.clock().nanos();
     Deadline deadline = scheduler.after(Timing.ATTEMPT_TIMEOUT);
     // Each vote follows a read, so that a slow one cannot take back a later one's date.
     for (Expiry seen = known; ; seen = reads.get(deadline)) {
       DateVote.Reading agreed = agreedDay.apply(deadline);
-      if (agreed.day() == seen.today()) {
-        Duration left = Duration.ofMillis(Math.min(agreed.millisLeft(), DATE_TRUSTED.toMillis()));
-        dateTrusted = scheduler.after(left.minusNanos(scheduler.clock().nanos() - startNanos));
-        return seen;
+      // A jump is judged by a read that follows the vote, since the first rule may be new.
+      Expiry state = agreed.day() == seen.today() ? seen : reads.get(deadline);
+      if (state.today() != seen.today()) {
+        continue;
       }
-      manifest.submit(new Command.SetDate(seen.today(), agreed.day()), deadline);
+      if (agreed.day() == state.today() || needsConfirming(agreed.day(), state)) {
+        var date = new VotedDate(agreed.day(), state);
+        Duration left = Duration.ofMillis(Math.min(agreed.millisLeft(), DATE_TRUSTED.toMillis()));
+        voted = date;
+        dateTrusted = scheduler.after(left.minusNanos(scheduler.clock().nanos() - startNanos));
+        return date;
+      }
+      manifest.submit(new Command.SetDate(state.today(), agreed.day()), deadline);
     }
+  }
+
+  /// What a restore expires by a wrong date is still in its backup.
+  private boolean needsConfirming(int day, Expiry state) {
+    Restore restore = manifest.layout().view().restore();
+    return state.isJump(day, manifest.progress().timeMillis())
+        && (restore == null || restore.whole());
   }
 }

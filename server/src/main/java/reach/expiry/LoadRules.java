@@ -11,7 +11,7 @@ import reach.question.Question;
 ///
 /// @param byDays the load's segments that expire, by their rules' days
 public record LoadRules(
-    Expiry state, Expiry.Terms terms, SortedMap<Integer, RoaringBitmap> byDays) {
+    VotedDate date, Expiry.Terms terms, SortedMap<Integer, RoaringBitmap> byDays) {
   RoaringBitmap expiring() {
     return RoaringBitmap.or(byDays.values().iterator());
   }
@@ -23,7 +23,7 @@ public record LoadRules(
     byDays.forEach(
         (days, some) -> {
           for (int segment : some) {
-            firstDays[Arrays.binarySearch(segments, segment)] = state.today() - days + 1;
+            firstDays[Arrays.binarySearch(segments, segment)] = date.state().today() - days + 1;
           }
         });
     return new Question.Staged(load, segments, firstDays);

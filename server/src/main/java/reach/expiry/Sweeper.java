@@ -14,7 +14,6 @@ import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.ChangeLimits;
 import reach.base.Deadline;
-import reach.change.Change;
 import reach.cluster.Role;
 import reach.log.BlockParts;
 import reach.log.Saved;
@@ -126,6 +125,15 @@ public final class Sweeper implements Loop.Step {
     Gauge.builder("reach.expiry.lag.seconds", this::lagSeconds)
         .description("How long pairs that are due to expire have waited")
         .register(host.meters());
+    Gauge.builder("reach.expiry.unconfirmed.days", this::unconfirmedDays)
+        .description(
+            "How far the date has jumped, while expiry waits for an operator to confirm it")
+        .register(host.meters());
+  }
+
+  private double unconfirmedDays() {
+    Deadline deadline = host.scheduler().after(SCRAPE_TIMEOUT);
+    return expiry.dateForReport(deadline).map(VotedDate::unconfirmedDays).orElse(0);
   }
 
   private double lagSeconds() {
@@ -137,9 +145,9 @@ public final class Sweeper implements Loop.Step {
     long startNanos = host.scheduler().clock().nanos();
     Deadline deadline = host.scheduler().after(Timing.LONG_TIMEOUT);
     Expiry state = expiry.read(deadline);
-    if (!state.rules().isEmpty()) {
-      state = expiry.dated(deadline);
-    }
+    VotedDate date =
+        state.rules().isEmpty() ? new VotedDate(state.today(), state) : expiry.date(deadline);
+    state = date.state();
     if (!state.equals(seen)) {
       if (!seen.sweeps().isEmpty()) {
         state.sweeps().stream()
@@ -158,7 +166,7 @@ public final class Sweeper implements Loop.Step {
       return IDLE_PERIOD;
     }
     madeLastStep = false;
-    SweepBlock block = step(state, sweep.get(), deadline);
+    SweepBlock block = step(date, sweep.get(), deadline);
     madeLastStep = true;
     putRetryOff(sweep.get());
     Duration pace = room.paceOf(block.changedSegments(), block.pairs());
@@ -194,7 +202,8 @@ public final class Sweeper implements Loop.Step {
     return manifest.gateways().stream().takeWhile(each -> !each.name().equals(host.name())).count();
   }
 
-  private SweepBlock step(Expiry state, Expiry.Sweep sweep, Deadline deadline) {
+  private SweepBlock step(VotedDate date, Expiry.Sweep sweep, Deadline deadline) {
+    Expiry state = date.state();
     dictionary.sync(deadline);
     var coverage = new Coverage(state.rules(), dictionary.names());
     int days = coverage.daysOf(sweep.prefix());
@@ -203,7 +212,7 @@ public final class Sweeper implements Loop.Step {
       var question = new Question.Due(block.segments().toArray(), state.today() - days);
       block = block.cutTo(room, shards.due(question, deadline));
     }
-    var expire = new Change.Expire(state.today(), days, block.segments());
+    var expire = date.expire(days, block.segments());
     var swept = new ChangeRequest.Swept(sweep, block.next(), block.waiting());
     Saved _ =
         room.reserve(

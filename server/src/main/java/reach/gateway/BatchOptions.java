@@ -39,7 +39,10 @@ final class BatchOptions {
       return null;
     }
     String text = String.join(",", exchange.context().queryParams(DAY));
-    String problem = "day must be given once, as a date such as 2027-01-05";
+    return date(text, "day must be given once, as a date such as 2027-01-05");
+  }
+
+  static LocalDate date(String text, String problem) {
     require(text.length() == "2027-01-05".length(), problem);
     try {
       return LocalDate.parse(text);

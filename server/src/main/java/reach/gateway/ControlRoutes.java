@@ -3,7 +3,9 @@ package reach.gateway;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import reach.api.Voters;
@@ -11,11 +13,13 @@ import reach.api.When;
 import reach.base.Deadline;
 import reach.cluster.Member;
 import reach.cluster.VoterSet;
+import reach.expiry.VotedDate;
 import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Shape;
 import reach.gateway.JsonBody.Text;
 import reach.gateway.JsonBody.Whole;
 import reach.log.Saved;
+import reach.manifest.ClusterStatus;
 import reach.manifest.ManifestReader;
 import reach.manifest.client.Administration;
 import reach.runtime.Timing;
@@ -188,7 +192,10 @@ record ControlRoutes(Backend backend, ClusterName cluster) {
   }
 
   Reply status(Exchange exchange) {
-    return Reply.ok(administration().status(exchange.deadline()));
+    ClusterStatus status = administration().status(exchange.deadline());
+    Deadline briefly = exchange.deadline().atMost(Timing.QUICK_TIMEOUT);
+    Optional<VotedDate> date = backend.dating().expiry().dateForReport(briefly);
+    return Reply.ok(status.withWarnings(date.map(VotedDate::warnings).orElse(List.of())));
   }
 
   private Administration administration() {

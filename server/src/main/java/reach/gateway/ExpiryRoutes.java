@@ -1,6 +1,7 @@
 package reach.gateway;
 
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -19,10 +20,12 @@ import reach.manifest.client.DiskRoom;
 import reach.plan.SizeQuery;
 import reach.sketch.Sharding;
 
-/// Serves `/v1/expiry`: the rules by which pairs expire.
+/// Serves `/v1/expiry`: the rules by which pairs expire, and the date that they go by.
 record ExpiryRoutes(Backend backend, Sharding sharding, DiskRoom room) {
   static final Fields RULE =
       new Fields(Map.of("prefix", new Text(), "days", new Whole(0, ExpiryRule.MAX_DAYS)));
+
+  static final Fields DATE = new Fields(Map.of("date", new Text()));
 
   record Listing(List<ExpiryRule> rules) {}
 
@@ -43,6 +46,15 @@ record ExpiryRoutes(Backend backend, Sharding sharding, DiskRoom room) {
                 () -> setting(rule, idempotency, deadline), backend, idempotency, deadline);
     return Idempotency.reply(
         idempotency.settled(() -> backend.dating().expiry().onCurrentTerms(attempt, deadline)));
+  }
+
+  /// A late or repeated copy can confirm only the same date, so it takes no key or fence.
+  Reply confirmDate(Exchange exchange) throws IOException {
+    JsonBody body = exchange.readJson(DATE);
+    body.require("date");
+    LocalDate date = BatchOptions.date(body.text("date"), "date must be such as 2027-01-05");
+    backend.dating().expiry().confirm(date, exchange.deadline());
+    return Reply.ok(Map.of("date", date.toString()));
   }
 
   /// A rule changes the days of pairs or removes them, so its order among adds matters.

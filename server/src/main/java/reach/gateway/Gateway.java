@@ -190,6 +190,7 @@ public final class Gateway implements AutoCloseable {
     var expiry = new ExpiryRoutes(backend, config.sharding(), large.room());
     router.add(GET, "/v1/expiry", OPERATE, queue, expiry::list);
     router.add(POST, "/v1/expiry", OPERATE, queue, expiry::set);
+    router.add(POST, "/v1/expiry/date", OPERATE, queue, expiry::confirmDate);
 
     var feeds = new FeedRoutes(backend);
     router.add(GET, "/v1/feeds/{name}", PRODUCE, queue, feeds::show);

@@ -91,7 +91,7 @@ public sealed interface Command {
   record ReadExpiry(long known) implements Query {}
 
   /// Sets the cluster's date, if it still is `from`. Most voters' clocks showed `to` after the
-  /// sender had seen `from`.
+  /// sender had seen `from`. A [jump][Expiry#isJump] is sent only for an operator or a restore.
   record SetDate(int from, int to) implements Command {}
 
   /// Gives the restore under way its backup's rules of expiry, and has them all swept.

@@ -1,5 +1,7 @@
 package reach.manifest;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -13,6 +15,7 @@ import reach.api.ExpiryRule;
 import reach.base.Reason;
 import reach.base.Words;
 import reach.change.Days;
+import reach.wire.FormatLevel;
 
 /// The cluster's date, its rules of expiry, and what is left to expire. It is immutable. The names
 /// of these types and their fields are a stored format.
@@ -20,12 +23,19 @@ import reach.change.Days;
 /// Only gateways know segments' names, so they apply the rules. Each request states the [Terms] on
 /// which it was made, and is refused as `STALE` unless they still hold.
 ///
-/// @param today the [day][Days] that most voters' clocks last showed; `NONE` until one was needed
+/// @param today the [day][Days] by which pairs expire, or `NONE` until one was needed. It follows
+///   most voters' clocks, but over a [jump][#isJump] only once an operator has confirmed that.
 /// @param rules in the order of their prefixes
 /// @param digest of the rules, and 0 if there are none. A counter would give one number to two sets
 ///   of rules after the catalog had lost commits.
 /// @param sweeps at most one for each rule
-public record Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep> sweeps) {
+/// @param drift absent until the date is set at format level 9
+public record Expiry(
+    int today,
+    List<ExpiryRule> rules,
+    long digest,
+    List<Sweep> sweeps,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Drift drift) {
   public static final Expiry NONE = new Expiry(Days.NONE, List.of(), 0, List.of());
 
   private static final Verdict STALE =
@@ -73,6 +83,11 @@ public record Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep>
     }
   }
 
+  /// With no drift known.
+  public Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep> sweeps) {
+    this(today, rules, digest, sweeps, null);
+  }
+
   /// Those of a request that depends on the rules alone.
   public Terms terms() {
     return new Terms(digest, null, null, null);
@@ -91,6 +106,9 @@ public record Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep>
       if (each.waiting != null) {
         hash.putInt(each.waiting);
       }
+    }
+    if (drift != null) {
+      hash.putLong(drift.atMillis()).putLong(drift.aheadMillis());
     }
     return hash.getAsLong();
   }
@@ -129,9 +147,29 @@ public record Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep>
                 && terms.loadRows == rowsOfLoad.applyAsLong(closing.load())));
   }
 
+  /// Whether a day is further ahead than the catalog's running time explains, so that clocks may be
+  /// wrong. Without a rule no pair is at risk.
+  public boolean isJump(int day, long nowMillis) {
+    return !rules.isEmpty() && driftOn(day, nowMillis).isTooLarge();
+  }
+
+  private Drift driftOn(int day, long nowMillis) {
+    return requireNonNullElse(drift, new Drift(nowMillis, 0)).after(day - today, nowMillis);
+  }
+
+  /// After a [Command.SetDate]. One that makes a jump was confirmed, so the drift starts anew.
+  public Expiry movedTo(int day, long nowMillis, int level) {
+    Drift next =
+        rules.isEmpty() || isJump(day, nowMillis)
+            ? new Drift(nowMillis, 0)
+            : driftOn(day, nowMillis);
+    return new Expiry(today, rules, digest, sweeps, level >= FormatLevel.THIRD ? next : null)
+        .on(day, nowMillis);
+  }
+
   /// On another day, with a sweep for every rule.
   public Expiry on(int day, long nowMillis) {
-    var next = new Expiry(day, rules, digest, sweeps);
+    var next = new Expiry(day, rules, digest, sweeps, drift);
     return next.with(
         rules.stream()
             .map(
@@ -159,7 +197,7 @@ public record Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep>
   public Expiry under(List<ExpiryRule> all) {
     HashStream64 hash = Hashing.xxh3_64().hashStream();
     all.forEach(rule -> hash.putString(rule.prefix()).putInt(rule.days()));
-    return new Expiry(today, all, all.isEmpty() ? 0 : hash.getAsLong(), List.of());
+    return new Expiry(today, all, all.isEmpty() ? 0 : hash.getAsLong(), List.of(), drift);
   }
 
   /// Once a request that was judged new is committed.
@@ -216,6 +254,6 @@ public record Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep>
   }
 
   private Expiry with(Stream<Sweep> all) {
-    return new Expiry(today, rules, digest, all.toList());
+    return new Expiry(today, rules, digest, all.toList(), drift);
   }
 }

@@ -21,6 +21,7 @@ class AccessTest extends WithGateway {
           "POST /v1/pin-period",
           "GET /v1/expiry",
           "POST /v1/expiry",
+          "POST /v1/expiry/date",
           "POST /v1/erasures",
           "POST /v1/backups",
           "POST /v1/restores",

@@ -76,6 +76,7 @@ class ClusterStatesTest extends WithStores {
         new Call(Work.CHANGES, "POST /v1/erasures", "{'households':['1']}"),
         new Call(Work.READS_OR_SETS, "POST /v1/pin-period", "{'pin_seconds':600}"),
         new Call(Work.READS_OR_SETS, "POST /v1/expiry", "{'prefix':'a','days':30}"),
+        new Call(Work.READS_OR_SETS, "POST /v1/expiry/date", "{'date':'2027-01-10'}"),
         new Call(Work.READS_OR_SETS, "POST /v1/sketch-specs", "{'seed':1}", 202),
         new Call(Work.READS_OR_SETS, "POST /v1/digests", "{'length':64,'case':'upper'}"),
         new Call(Work.READS_OR_SETS, "POST /v1/backups", order, 202),

@@ -420,6 +420,9 @@ class ExpiryTest extends WithGateway {
   /// The same, but sweeps may still wait for room on the disks.
   private List<String> whatFitsAfter(int days) {
     server.today = server.today.plusDays(days);
+    if (days > 2) {
+      json(server.post("/v1/expiry/date", "{\"date\":\"%s\"}".formatted(server.today)), 200);
+    }
     do {
       server.sweeper.run();
     } while (!read().sweeps().stream().allMatch(read()::onlyWaits));

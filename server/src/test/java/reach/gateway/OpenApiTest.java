@@ -43,6 +43,7 @@ class OpenApiTest extends WithGateway {
     assertDescribes(schema("VoterChange"), ControlRoutes.VOTER_CHANGE);
     assertDescribes(schema("DigestChange"), DigestRoutes.SETTING);
     assertDescribes(schema("ExpiryRule"), ExpiryRoutes.RULE);
+    assertDescribes(schema("ConfirmedDate"), ExpiryRoutes.DATE);
     assertDescribes(schema("TokenRequest"), TokenRoutes.TOKEN);
     assertDescribes(schema("LoadRequest"), LoadRoutes.OPENING);
     assertDescribes(schema("Revert"), RevertRoute.REVERT);

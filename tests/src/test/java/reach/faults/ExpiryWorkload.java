@@ -29,6 +29,7 @@ final class ExpiryWorkload {
   private static final int HOUSEHOLDS = 3_000;
   private static final int ROWS = 600;
   private static final Pattern NO_LAG = Pattern.compile("(?m)^reach_expiry_lag_seconds 0\\.0$");
+  private static final Pattern JUMPED = Pattern.compile("(?m)^reach_expiry_unconfirmed_days [1-9]");
   private static final Duration SWEEP_LIMIT = Duration.ofMinutes(5);
   private static final Duration POLL = Duration.ofMillis(50);
 
@@ -170,7 +171,8 @@ final class ExpiryWorkload {
     awaitSweeps();
   }
 
-  /// Waits until a gateway with the right date shows no lag.
+  /// Waits until a gateway with the right date shows no lag. Simulated days pass far faster than
+  /// the cluster's own time, so it confirms the date whenever such a gateway asks.
   private void awaitSweeps() throws InterruptedException {
     long deadline = System.nanoTime() + SWEEP_LIMIT.toNanos();
     while (!showsNoLag(anyUrl())) {
@@ -183,8 +185,12 @@ final class ExpiryWorkload {
 
   private boolean showsNoLag(String url) throws InterruptedException {
     try {
-      return !url.equals(cluster.url(wrongClock))
-          && NO_LAG.matcher(cluster.http().text(url + "/metrics")).find();
+      String metrics =
+          url.equals(cluster.url(wrongClock)) ? "" : cluster.http().text(url + "/metrics");
+      if (JUMPED.matcher(metrics).find()) {
+        send("/v1/expiry/date", "{\"date\": \"%s\"}".formatted(model.today()));
+      }
+      return NO_LAG.matcher(metrics).find();
     } catch (IOException _) {
       return false;
     }

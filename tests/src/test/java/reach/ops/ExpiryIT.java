@@ -55,8 +55,21 @@ class ExpiryIT extends WithCluster {
     clocks.set(Clocks.ALL, START.plusDays(29));
     up().succeeded();
     load("web/a", 32);
+    assertHeldAt(START.plusDays(29), 1 + 4 + 16 + 32);
+    launch("expire", "--confirm-date", START.plusDays(29)).succeeded();
     assertSweptTo(1 + 16 + 32);
-    clocks.set(Clocks.ALL, START.plusDays(58));
+
+    clocks.set(Clocks.ALL, START.plusYears(1));
+    assertHeldAt(START.plusYears(1), 1 + 16 + 32);
+    kill(0, 1, 2);
+    up().succeeded();
+    assertHeldAt(START.plusYears(1), 1 + 16 + 32);
+    clocks.set(Clocks.ALL, START.plusDays(29));
+    assertThat(launch("expire", "--confirm-date", START.plusYears(1)).err())
+        .contains("clocks show " + START.plusDays(29));
+    assertSweptTo(1 + 16 + 32);
+
+    moveAndConfirm(START.plusDays(58));
     assertSweptTo(32);
 
     down();
@@ -65,7 +78,7 @@ class ExpiryIT extends WithCluster {
     up("--nodes", 1, "--port", TestPorts.reserve(), clocks.option()).succeeded();
     run("restore", "--from", place).succeeded();
     assertThat(count("web/a")).isEqualTo(1 + 16);
-    clocks.set(Clocks.ALL, START.plusDays(30));
+    moveAndConfirm(START.plusDays(30));
     assertSweptTo(16);
     assertThat(count("crm/a")).isEqualTo(1);
   }
@@ -80,6 +93,18 @@ class ExpiryIT extends WithCluster {
     Outcome outcome = launch("load", Stream.concat(Stream.of(file), Stream.of(options)).toArray());
     outcome.succeeded();
     return outcome;
+  }
+
+  private void moveAndConfirm(LocalDate date) throws Exception {
+    clocks.set(Clocks.ALL, date);
+    try (ReachClient client = client()) {
+      client.confirmDate(date);
+    }
+  }
+
+  private void assertHeldAt(LocalDate date, long pairs) throws Exception {
+    await().atMost(WAIT).until(() -> launch("status").out().contains("--confirm-date " + date));
+    assertThat(count("web/a")).isEqualTo(pairs);
   }
 
   private void assertSweptTo(long pairs) throws Exception {

@@ -112,6 +112,18 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 11m
         exp_samples: [{labels: '{alertname="ReachExpiryLagging"}', value: 1}]
+  - name: the date jumps, and is confirmed
+    interval: 30s
+    input_series:
+      - {series: 'reach_expiry_unconfirmed_days{job="r", instance="a"}', values: '7+0x20 0+0x20'}
+      - {series: 'reach_expiry_lag_seconds{job="r", instance="a"}', values: '600000+30x20 0+0x20'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="ReachDateJumped"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: []
   - name: a node stops
     interval: 30s
     input_series:

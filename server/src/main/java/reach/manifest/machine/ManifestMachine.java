@@ -383,7 +383,7 @@ public final class ManifestMachine implements StateMachine {
       }
       case Command.SetDate(int from, int to) -> {
         if (from == expiry.today() && to != from) {
-          expiry = expiry.on(to, timeline.timeMillis());
+          expiry = expiry.movedTo(to, timeline.timeMillis(), layout.view().level());
         }
       }
       case Command.RestoreExpiry(long origin, var rules) -> {
