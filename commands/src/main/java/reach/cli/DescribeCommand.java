@@ -8,10 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reach.api.DetailReceipt;
 import reach.base.Refusal;
@@ -37,11 +35,7 @@ public final class DescribeCommand implements Callable<Integer> {
           "CSV with the column segment and one or both of name and cpm, or - for standard input.")
   private Path file;
 
-  @Option(
-      names = "--apostrophes",
-      negatable = true,
-      description = "Keep or drop the apostrophe of cells such as '96. Default: as the file shows.")
-  private @Nullable Boolean apostrophes;
+  @Mixin private RateCard.Options options = new RateCard.Options();
 
   private final List<String> firstUnknown = new ArrayList<>();
   private long unknown;
@@ -68,7 +62,7 @@ public final class DescribeCommand implements Callable<Integer> {
     String name = piped ? "standard input" : file.toString();
     List<Refusal.BadRow> bad;
     try (InputStream in = piped ? System.in : Files.newInputStream(file)) {
-      bad = RateCard.read(in, apostrophes, note -> Terminal.note(name + ": " + note), parts::add);
+      bad = RateCard.read(in, options, note -> Terminal.note(name + ": " + note), parts::add);
     } catch (IOException e) {
       throw FileErrors.cannotRead(name, e);
     }

@@ -1,6 +1,7 @@
 package reach.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 import static reach.base.Checks.require;
 
 import java.nio.file.Path;
@@ -13,7 +14,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import reach.api.IdLimits;
 import reach.api.SearchRequest;
@@ -24,6 +24,7 @@ import reach.base.Refusal;
 import reach.client.ReachClient;
 import reach.load.input.BadInput;
 import reach.load.row.PairCheck;
+import reach.load.text.Escapes;
 import reach.load.text.SegmentFile;
 import reach.load.text.SegmentFile.Line;
 
@@ -42,15 +43,10 @@ record IdLists(ReachClient client, When when) {
   List<String> of(List<String> ids, List<Path> files) {
     List<String> all = new ArrayList<>(decoded(ids));
     for (Path file : files) {
-      all.addAll(
-          meant(
-              withoutTotals(
-                  SegmentFile.read(
-                      file,
-                      /* changes= */ false,
-                      /* needsLineEnd= */ false,
-                      this::refuseSegments,
-                      this::mayBeSegment))));
+      List<Line> lines =
+          SegmentFile.read(
+              file, /* changes= */ false, /* needsLineEnd= */ false, this::refuseSegments, this::hasHad);
+      all.addAll(unescaped(meant(withoutTotals(lines)), "name it on the command line"));
     }
     return all;
   }
@@ -87,7 +83,7 @@ record IdLists(ReachClient client, When when) {
   List<String> toChange(Path file, boolean verbatim, boolean needsLineEnd) {
     List<Line> lines =
         SegmentFile.read(
-            file, /* changes= */ true, needsLineEnd, this::refuseSegments, this::mayBeSegment);
+            file, /* changes= */ true, needsLineEnd, this::refuseSegments, this::hasHad);
     if (verbatim) {
       return lines.stream().map(Line::written).toList();
     }
@@ -101,10 +97,26 @@ record IdLists(ReachClient client, When when) {
                 .formatted(file, BadInput.quote(line.bare())));
       }
       if (!line.hasMore() && !ids.get(at).equals(line.bare())) {
-        throw twoReadings(line, "pass --verbatim-ids if it is meant as written, or write it bare");
+        throw twoReadings(line.written(), line.bare(), "pass --verbatim-ids if it is meant as written, or write it bare");
       }
     }
-    return ids;
+    return unescaped(ids, "pass --verbatim-ids");
+  }
+
+  /// Decodes each ID that is a database's spelling of a segment.
+  ///
+  /// @param asWritten how to name a segment that has such a spelling itself
+  private List<String> unescaped(List<String> ids, String asWritten) {
+    Set<String> escaped =
+        ids.stream().filter(id -> Escapes.areIn(id) && hasHad(Escapes.decode(id))).collect(toSet());
+    Optional<String> both = existing(escaped.stream()).stream().min(BY_BYTES);
+    if (both.isPresent()) {
+      throw twoReadings(
+          both.get(),
+          Escapes.decode(both.get()),
+          "remove its backslash escapes, or %s if it is meant as written".formatted(asWritten));
+    }
+    return ids.stream().map(id -> escaped.contains(id) ? Escapes.decode(id) : id).toList();
   }
 
   /// Returns the arguments, unless the JVM has put U+FFFD in place of bytes that are not UTF-8.
@@ -136,64 +148,37 @@ record IdLists(ReachClient client, When when) {
                         line.hasMore() || line.isListed()
                             ? Stream.of(line.written(), line.bare())
                             : Stream.of(line.written())));
-    refuseRows(lines.stream().filter(Line::hasMore).toList(), existing);
+    refuseRows(lines, existing);
     return lines.stream().map(line -> meant(line, existing)).toList();
   }
 
-  /// Refuses a line that starts with a segment's ID, and is not known to be one itself. A list that
-  /// has the ID `Autos|New` shows that its `|` is part of IDs. A comma is too common for that.
-  private void refuseRows(List<Line> ofSeveralCells, Set<String> existing) {
-    Set<String> inIds = new HashSet<>();
-    for (Line line : ofSeveralCells) {
-      if (existing.contains(line.written())) {
-        taxonomyMarkOf(line).ifPresent(inIds::add);
+  /// Refuses what may be the row of a table with no header: a segment's ID and more cells. A list
+  /// in which some line is a segment as it stands is no table, so its `|` and `;` are part of IDs. A
+  /// comma is too common for that.
+  private void refuseRows(List<Line> lines, Set<String> existing) {
+    List<Line> doubtful =
+        lines.stream()
+            .filter(line -> line.hasMore() && existing.contains(line.bare()))
+            .filter(line -> !existing.contains(line.written()))
+            .toList();
+    if (doubtful.isEmpty()) {
+      return;
+    }
+    boolean isNoTable =
+        !existing(lines.stream().map(Line::written)).isEmpty()
+            || doubtful.stream().limit(MOST_UNKNOWN).map(Line::written).anyMatch(this::hasHad);
+    for (Line line : doubtful) {
+      boolean isChild =
+          line.written().startsWith(line.bare() + "|") || line.written().startsWith(line.bare() + ";");
+      if (!(isChild && isNoTable) && !hasHad(line.written())) {
+        throw twoReadings(
+            line.written(), line.bare(), "put it in quotes if it is one ID, or name the columns in a header");
       }
     }
-    Predicate<Line> isExplained = line -> taxonomyMarkOf(line).filter(inIds::contains).isPresent();
-    List<Line> unknown = new ArrayList<>();
-    for (Line line : ofSeveralCells) {
-      if (existing.contains(line.bare())
-          && !existing.contains(line.written())
-          && !isExplained.test(line)) {
-        if (unknown.size() < MOST_UNKNOWN && wasSegment(line)) {
-          taxonomyMarkOf(line).ifPresent(inIds::add);
-        } else {
-          unknown.add(line);
-        }
-      }
-    }
-    unknown.removeIf(isExplained);
-    if (!unknown.isEmpty()) {
-      throw twoReadings(
-          unknown.getFirst(), "put it in quotes if it is one ID, or name the columns in a header");
-    }
   }
 
-  private static Optional<String> taxonomyMarkOf(Line line) {
-    return Stream.of("|", ";")
-        .filter(mark -> line.written().startsWith(line.bare() + mark))
-        .findFirst();
-  }
-
-  private boolean wasSegment(Line line) {
-    return hasHad(line.written()).orElseGet(() -> hasSibling(line));
-  }
-
-  private boolean mayBeSegment(String id) {
-    return hasHad(id).orElse(true);
-  }
-
-  /// Empty from a gateway of 0.7.0.
-  private Optional<Boolean> hasHad(String id) {
-    try {
-      return Optional.of(
-          !id.isEmpty() && id.getBytes(UTF_8).length <= IdLimits.BYTES && client.hasHadSegment(id));
-    } catch (Refusal refusal) {
-      if (refusal.reason() != Reason.NOT_FOUND) {
-        throw refusal;
-      }
-      return Optional.empty();
-    }
+  private boolean hasHad(String id) {
+    return !id.isEmpty() && id.getBytes(UTF_8).length <= IdLimits.BYTES && client.hasHadSegment(id);
   }
 
   private static String meant(Line line, Set<String> existing) {
@@ -208,19 +193,11 @@ record IdLists(ReachClient client, When when) {
     return line.hasMore() ? line.written() : line.bare();
   }
 
-  /// The best sign of a deleted `Autos|Used` that a gateway of 0.7.0 gives is a live `Autos|New`.
-  private boolean hasSibling(Line line) {
-    return taxonomyMarkOf(line).stream()
-        .map(mark -> line.bare() + mark)
-        .map(prefix -> new SearchRequest(prefix, "", 1, "", when.snapshot(), when.cluster()))
-        .anyMatch(search -> !client.segments(search).segments().isEmpty());
-  }
-
-  private static Refusal twoReadings(Line line, String remedy) {
+  private static Refusal twoReadings(String written, String other, String remedy) {
     return new Refusal(
         Reason.MALFORMED,
         "%s could be a segment, or stand for %s; %s"
-            .formatted(BadInput.quote(line.written()), BadInput.quote(line.bare()), remedy));
+            .formatted(BadInput.quote(written), BadInput.quote(other), remedy));
   }
 
   /// Lists the segments from just before each of the IDs, so that one page settles many.

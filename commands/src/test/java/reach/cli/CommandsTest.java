@@ -234,9 +234,28 @@ class CommandsTest {
   }
 
   @Test
-  @ExpectedToFail("a row of an ID and its name has the same bytes")
-  void aChildThatTheClusterNeverHadNeedsNoQuotes() throws IOException {
-    assertThat(excluding("Autos|Never\n").code()).isZero();
+  void aChildThatTheClusterNeverHadNeedsNoQuotesInAListThatIsNoTable() throws IOException {
+    assertThat(excluding("Autos|Never\nAutos\n").request()).contains("Autos|Never");
+    assertThat(excluding("Autos|Never\nAutos;Never\nAutos|Used\n").code()).isZero();
+    assertThat(excluding("Autos|Never\nPets|Never\n").err()).contains("put it in quotes");
+    assertThat(excluding("\"Autos|Never\"\n").request()).contains("[\"Autos|Never\"]");
+  }
+
+  @Test
+  void aDatabasesSpellingInAListStandsForItsSegmentUnlessBothExist() throws IOException {
+    assertThat(excluding("Women\\'s Used\nCORP\\tom\n").request())
+        .contains("\"Women's Used\"", "\"CORP\\\\tom\"");
+
+    var segments = new TreeSet<>(List.of("Women's Used", "Women\\'s Used"));
+    String list = Files.writeString(folder.resolve("ids"), "Women\\'s Used\n").toString();
+    Function<FakeGateway.Request, FakeGateway.Reply> gateway =
+        asked -> deletingTwoAtMost(segments, asked);
+    assertThat(run(new DeleteCommand(), gateway, "--segment-file", list).err())
+        .contains("backslash", "--verbatim-ids");
+    run(new DeleteCommand(), gateway, "--segment-file", list, "--verbatim-ids");
+    assertThat(segments).containsExactly("Women's Used");
+    run(new DeleteCommand(), gateway, "--segment-file", list);
+    assertThat(segments).isEmpty();
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 import reach.base.Refusal.BadRow;
 import reach.io.DetailCsv;
 import reach.load.input.BadInput;
@@ -51,6 +52,7 @@ public final class RateCard {
   private final int cpm;
   private final int currency;
   private final Apostrophes apostrophes;
+  private final boolean takesBackslashes;
   private final ChangeCodes codes = new ChangeCodes();
   private final OtherColumns unread;
   private final Prices prices = new Prices();
@@ -61,8 +63,23 @@ public final class RateCard {
   /// A column with no name counts only once it has held something.
   private boolean ignoresCells;
 
-  private RateCard(Header header, @Nullable Boolean keepsApostrophes) {
+  /// What the user has said about a card.
+  public static final class Options {
+    @Option(
+        names = "--apostrophes",
+        negatable = true,
+        description = "Keep or drop the apostrophe of cells such as '96. Default: as the file shows.")
+    @Nullable Boolean keepsApostrophes;
+
+    @Option(
+        names = "--verbatim-ids",
+        description = "Take IDs and names as written, though they seem to have backslash escapes.")
+    boolean verbatim;
+  }
+
+  private RateCard(Header header, Options options) {
     this.header = header;
+    takesBackslashes = options.verbatim || isListing(header);
     segment = header.segment();
     name = header.column(RateCard::namesName);
     cpm = header.column(RateCard::namesCpm);
@@ -71,8 +88,8 @@ public final class RateCard {
     if (priced.matches() && priced.group(1) != null) {
       var _ = prices.takeCurrency(priced.group(1).toUpperCase(Locale.ROOT));
     }
-    apostrophes =
-        new Apostrophes(keepsApostrophes == null ? null : !keepsApostrophes, isListing(header));
+    Boolean keeps = options.keepsApostrophes;
+    apostrophes = new Apostrophes(keeps == null ? null : !keeps, isListing(header));
     unread =
         new OtherColumns(
             header.names(),
@@ -84,11 +101,9 @@ public final class RateCard {
   }
 
   /// Gives the valid rows to `sink`, and returns the first of the others.
-  ///
-  /// @param keepsApostrophes whether one that starts a cell is part of it, if the user has said
   public static List<BadRow> read(
       InputStream in,
-      @Nullable Boolean keepsApostrophes,
+      Options options,
       Consumer<String> notes,
       Consumer<DetailCsv.Row> sink)
       throws IOException {
@@ -101,7 +116,7 @@ public final class RateCard {
           }
         };
     try {
-      var card = new RateCard(headerOf(sheet), keepsApostrophes);
+      var card = new RateCard(headerOf(sheet), options);
       card.checkOtherColumns(notes);
       sheet.readRows(
           card.header,
@@ -247,6 +262,9 @@ public final class RateCard {
   }
 
   private byte[] text(String cell, String role) {
+    if (!takesBackslashes && (Escapes.areIn(cell) || cell.endsWith("\\"))) {
+      throw Escapes.refusal(role, cell);
+    }
     return apostrophes.read(SegmentSheet.decoded(cell, role)).getBytes(UTF_8);
   }
 }

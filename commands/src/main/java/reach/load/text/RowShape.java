@@ -60,6 +60,13 @@ final class RowShape {
     if (cells == width && cells <= header.names().size()) {
       return;
     }
+    if ((cells < named || cells > header.names().size())
+        && row.getFields().stream()
+            .limit(runsOn(row) ? named - 1 : named)
+            .anyMatch(cell -> cell.endsWith("\\"))) {
+      throw wrongWidth(
+          row, "; a backslash does not escape the delimiter or a line's end, so " + Escapes.REMEDY);
+    }
     if (cells < named) {
       IdColumns columns = header.columns();
       if (!options.raggedRows || lacks(row, columns.segment()) || lacks(row, columns.household())) {
@@ -70,11 +77,6 @@ final class RowShape {
                 : "; it may be cut short, but if its last cells are just empty, pass --ragged-rows");
       }
       return;
-    }
-    for (int column = 0; column < named - 1; column++) {
-      if (cells > header.names().size() && row.getField(column).endsWith("\\")) {
-        throw wrongWidth(row, "; a backslash does not escape the delimiter, so export with quotes");
-      }
     }
     if (endsInList && lists.maySeparate(header.delimiter())) {
       return;

@@ -206,10 +206,20 @@ public final class TextRows {
     shape.check(row);
     checkOtherCells(row);
     String household = unpad(cell(row, columns.household()));
+    if (!options.verbatimIds && Escapes.areIn(household)) {
+      throw Escapes.refusal("household", household);
+    }
     String segment = cell(row, columns.segment());
     strays.check(row, household, segment, below);
     List<String> ids = columns.listed() ? segments(row, segment) : List.of(unpad(segment));
     pairs.checkCells(header.names(), columns, household, ids);
+    if (!options.verbatimIds && columns.isStored(columns.segment())) {
+      for (String id : ids) {
+        if (Escapes.areIn(id) && !options.allowedSegments.contains(id)) {
+          throw Escapes.refusal("segment", id);
+        }
+      }
+    }
     sink.row(household, ids, columns.hasOp() && IdColumns.removes(cell(row, columns.op())));
   }
 

@@ -9,22 +9,22 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import picocli.CommandLine;
 
 /// In these cards, a tilde ends a line.
 class RateCardTest {
   /// The rows as `segment>name>cpm`, or the first fault.
-  private static String read(byte[] card, @Nullable Boolean apostrophes) throws IOException {
+  private static String read(byte[] card, String... options) throws IOException {
     List<String> rows = new ArrayList<>();
     var bad =
         RateCard.read(
             new ByteArrayInputStream(card),
-            apostrophes,
+            CommandLine.populateCommand(new RateCard.Options(), options),
             _ -> {},
             row ->
                 rows.add(
@@ -36,8 +36,8 @@ class RateCardTest {
     return bad.isEmpty() ? String.join("~", rows) : bad.getFirst().detail();
   }
 
-  private static String read(String card) throws IOException {
-    return read(card.replace('~', '\n').getBytes(UTF_8), null);
+  private static String read(String card, String... options) throws IOException {
+    return read(card.replace('~', '\n').getBytes(UTF_8), options);
   }
 
   @ParameterizedTest
@@ -69,8 +69,8 @@ class RateCardTest {
   @Test
   void utf16IsReadAndAnotherEncodingIsNamed() throws IOException {
     String card = "segment\tname\tcpm\na\tCafé\t1\n";
-    assertThat(read(card.getBytes(UTF_16), null)).isEqualTo("a>Café>1");
-    assertThat(read(card.getBytes(ISO_8859_1), null)).contains("not valid UTF-8");
+    assertThat(read(card.getBytes(UTF_16))).isEqualTo("a>Café>1");
+    assertThat(read(card.getBytes(ISO_8859_1))).contains("not valid UTF-8");
   }
 
   @ParameterizedTest
@@ -113,6 +113,17 @@ class RateCardTest {
   }
 
   @Test
+  void aDatabasesEscapesAreRefusedUnlessTheyAreMeant() throws IOException {
+    String card = "segment\tname\tcpm~a\tWomen\\'s shoes\t2~";
+    assertThat(read(card)).contains("the name", "backslash", "--verbatim-ids");
+    assertThat(read("segment\tname\tcpm~a\\'s\tx\t2~")).contains("the segment", "backslash");
+    assertThat(read("segment,name,cpm~a,Autos\\, Luxury,2~")).contains("backslash");
+    assertThat(read(card, "--verbatim-ids")).isEqualTo("a>Women\\'s shoes>2");
+    assertThat(read("segment,name,cpm~a,AC\\DC,2~")).isEqualTo("a>AC\\DC>2");
+    assertThat(read("segment,size,name,cpm~a,3,CORP\\tom,2~")).isEqualTo("a>CORP\\tom>2");
+  }
+
+  @Test
   void aQuotedCellMayFollowASpace() throws IOException {
     assertThat(read("segment,name,cpm~a, \"A b\", 2~b, \"55\"\" TV\" , \"3\"~"))
         .isEqualTo("a>A b>2~b>55\" TV>3");
@@ -145,7 +156,7 @@ class RateCardTest {
         .isEqualTo("a>80s hits>2~b>'90s>2");
     assertThat(read("segment,size,cpm,name~'90s,3,2,x")).isEqualTo("90s>x>2");
     byte[] card = "segment,name,cpm\na,'96 Olympics,1\n".getBytes(UTF_8);
-    assertThat(read(card, true)).isEqualTo("a>'96 Olympics>1");
-    assertThat(read(card, false)).isEqualTo("a>96 Olympics>1");
+    assertThat(read(card, "--apostrophes")).isEqualTo("a>'96 Olympics>1");
+    assertThat(read(card, "--no-apostrophes")).isEqualTo("a>96 Olympics>1");
   }
 }
