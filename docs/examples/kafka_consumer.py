@@ -5,12 +5,14 @@ be the household, so that each pair's changes stay in order in one partition.
 """
 
 import argparse
+import base64
 import collections
 import contextlib
 import datetime
 import hashlib
 import itertools
 import json
+import os
 import re
 import signal
 import sqlite3
@@ -30,8 +32,9 @@ POLL_MESSAGES = 50_000
 OLDEST_SECONDS = 366 * 86_400  # Twice the longest rule of expiry. All older messages share one day.
 SIGN_SECONDS = 600  # How often it leaves signs of its messages in the cluster.
 SIGN_RETRY_SECONDS = 30
+FEED_PARTITIONS = 64  # A feed keeps its newest 256 signs, so it has room for four of each.
 FROM_START = "--from-start, and then repeat any deletions and replacements that its old messages undo."
-BAD_MESSAGE = (ValueError, KeyError, TypeError, RecursionError)
+NO_HOUSEHOLD = re.compile("the household (is empty|.* looks like a marker for a missing value.*)")
 
 Change = collections.namedtuple("Change", "segment household op day")
 
@@ -70,6 +73,11 @@ def sign_of(thing):
     return hashlib.sha256(repr(thing).encode()).hexdigest()[:20]
 
 
+def newest_of(places):
+    """Each partition's last sign."""
+    return {int(sign.partition("-")[0]): sign for sign in places}
+
+
 def read_to(consumer, ends):
     """Yields messages until each of these partitions has been read to its offset."""
     ends = dict(ends)
@@ -101,6 +109,7 @@ class Group:
         self.clusters_feed = sign_of(["clusters", options.group])  # It outlasts a change of the cluster's name.
         self.unsigned = None  # The messages to leave signs of, or None if no sign is to be left.
         self.signs_due = 0
+        self.lacks_places = False
 
     def connect(self, name, more=None):
         settings = {"auto.offset.reset": "error", "enable.auto.commit": False, "enable.partition.eof": True}
@@ -141,23 +150,33 @@ class Group:
             self.unsigned = [messages[0], messages[-1]]
             self.leave_signs()
 
-    def places_feed(self):
-        return sign_of(["places", self.name, self.topic_id])
+    def places_feeds(self, partitions):
+        """Gives each feed that has the places of some of these partitions, and their numbers."""
+        for block, numbers in itertools.groupby(sorted(partitions), lambda number: number // FEED_PARTITIONS):
+            yield sign_of(["places", self.name, self.topic_id, *([block] if block else [])]), list(numbers)
 
     def leave_places(self, places):
-        """Each is a partition's number, and then the rest of a trace, or one word to say that it has none."""
-        if places:
-            with contextlib.suppress(Refused):  # `leave_signs` logs that the cluster keeps none.
-                self.reach.leave_signs(self.places_feed(), ["-".join(map(str, place)) for place in places])
-
-    def note_saved(self, traces):
-        traces = {number: trace.split()[1:] for number, trace in traces.items() if trace}
-        self.leave_places([[number, *rest] for number, rest in traces.items() if rest])
+        """Takes the rest of each partition's trace, or one word to say that it has none."""
+        try:
+            for feed, numbers in self.places_feeds(places):
+                signs = self.reach.feed(feed)["signs"]
+                # An idle partition's sign is left again, before those of busy ones push it out.
+                recent = signs[-2 * FEED_PARTITIONS :]
+                aging = {number: sign for number, sign in newest_of(signs).items() if sign not in recent}
+                fresh = {number: "-".join([str(number), *places[number]]) for number in numbers}
+                self.reach.leave_signs(feed, (aging | fresh).values())
+        except Refused as refusal:
+            if not self.lacks_places:
+                log(f"a broker that returns on an old disk may go unnoticed: {refusal}")
+            self.lacks_places = True
 
     def saved_traces(self, partitions):
-        places = (sign.split("-") for sign in self.reach.feed(self.places_feed())["signs"])
-        newest = {int(number): rest for number, *rest in places}
-        return {number: " ".join([self.topic_id, *newest[number]]) for number in partitions if len(newest.get(number, ())) == 2}
+        traces = {}
+        for feed, numbers in self.places_feeds(partitions):
+            for number, sign in newest_of(self.reach.feed(feed)["signs"]).items():
+                if number in numbers and sign.count("-") == 2:
+                    traces[number] = " ".join([self.topic_id, *sign.split("-")[1:]])
+        return traces
 
     def has_any(self, signs, lows):
         """Whether the topic has a message with one of these signs."""
@@ -273,7 +292,7 @@ class Group:
             stop(f"{cause}. To go on, run this once with --accept {kind}. Load any segments that it affects again.")
         self.require_no_members(self.name)
         self.commit(offsets)
-        self.leave_places([[number, uuid.uuid4().hex[:16]] for number in offsets])
+        self.leave_places({number: [uuid.uuid4().hex[:16]] for number in offsets})
         log(f"accepted that {cause}. Now start without --accept.")
         sys.exit()
 
@@ -356,8 +375,8 @@ class Backlog:
     def rows_of(self, messages, positions):
         for message in messages:
             positions[message.partition()] = offset_after(message)
-            with contextlib.suppress(*BAD_MESSAGE):
-                yield self.key_of(change_of(json.loads(message.value()))), message.partition(), message.offset()
+            with contextlib.suppress(ValueError):
+                yield self.key_of(change_of(fields_of(message))), message.partition(), message.offset()
 
     def prune(self, committed):
         with self.table:
@@ -401,6 +420,7 @@ class Copier:
         self.partition_count = group.prepare()
         self.next_offsets = {}  # Of this member's partitions.
         self.traces = {}  # The metadata of their committed offsets.
+        self.dead_letters = []  # The lines for this poll's messages that cannot be saved.
         self.unchecked = []  # Those that another consumer may have read further than their offsets show.
         # A mark that was read before any other consumer could take its partitions.
         self.mark = self.read_mark()
@@ -428,8 +448,7 @@ class Copier:
                 # Only now, so that a crash repeats messages and never loses one.
                 lasts = {each.partition(): each for each in messages if not is_end(each)}
                 self.traces |= {number: self.group.trace_of(last) for number, last in lasts.items()}
-                if lasts:
-                    self.group.note_saved(self.traces)
+                self.group.leave_places({number: self.traces[number].split()[1:] for number in lasts})
                 self.commit({each.partition(): offset_after(each) for each in messages})
 
     def take_over(self, consumer, partitions):
@@ -445,15 +464,23 @@ class Copier:
         # After every poll, since a broker may have lost its last messages, and given their offsets to others.
         if self.group.rewritten({each.partition(): self.traces.get(each.partition()) for each in messages}):
             raise kafka.KafkaException("a partition has other messages than were read in it")
+        self.dead_letters = []
         changes = list(self.changes_of(messages))
         if self.backlog:
             self.backlog.require_order(changes)
+        refused = {}
         for day, rows in batches_of(change for change, _ in changes):
-            self.save_batch(day, rows, messages)
+            refused.update(self.save_batch(day, rows, messages))
+        for change, message in changes if refused else ():
+            if cause := refused.get(change[:3]):
+                self.pass_over(message, cause)
+        if self.dead_letters:
+            append_durably(self.options.dead_letters, "".join(self.dead_letters))
+            log(f"put {len(self.dead_letters)} messages in {self.options.dead_letters}")
         self.group.note_read([message for _, message in changes])
 
     def save_batch(self, day, rows, messages):
-        """Leaves out a row only for a fault of its own."""
+        """Leaves out a row only for a fault of its own, and yields it with that fault."""
         while rows:
             try:
                 marks = self.marks(messages)
@@ -467,7 +494,22 @@ class Copier:
                 if refusal.status != 400 or not refusal.bad_rows:
                     stop(f"Reach refused a batch: {refusal}".replace("many_segments=true to the request", "--many-segments here"))
                 for bad in reversed(refusal.bad_rows):
-                    log(f"skipped {rows.pop(bad['line'] - 2)}: {bad['detail']}")  # Line 1 is the header.
+                    yield rows.pop(bad["line"] - 2), bad["detail"]  # Line 1 is the header.
+
+    def pass_over(self, message, cause):
+        """Only a message that names no household may be dropped, since no repair could make it a change."""
+        if self.options.dead_letters:
+            letter = {"partition": message.partition(), "offset": message.offset(), "cause": cause}
+            for name, data in ("key", message.key()), ("value", message.value()):
+                letter[name] = None if data is None else base64.b64encode(data).decode()
+            self.dead_letters.append(json.dumps(letter) + "\n")
+        elif NO_HOUSEHOLD.fullmatch(cause):
+            log(f"skipped {place_of(message)}: {cause}")
+        else:
+            stop(
+                f"the message at {place_of(message)} cannot be saved: {cause}. It is {repr(message.value())[:200]}."
+                " To set such messages aside and go on, pass --dead-letters FILE."
+            )
 
     def changes_of(self, messages):
         for message in messages:
@@ -478,10 +520,10 @@ class Copier:
             if is_end(message):
                 continue
             try:
-                fields = json.loads(message.value())
+                fields = fields_of(message)
                 change = change_of(fields, day_of(message))
-            except BAD_MESSAGE as error:
-                log(f"skipped {repr(message.value())[:1000]}: {repr(error)[:1000]}")
+            except ValueError as error:
+                self.pass_over(message, str(error))
                 continue
             if unknown := sorted(fields.keys() - {*FIELDS, *self.options.ignore_field}):
                 stop(f"{place} has the field {unknown[0]!r}. If it neither removes nor ends a pair, pass --ignore-field.")
@@ -572,16 +614,31 @@ def lasting(changes):
     return [*kept, *adds.values()][::-1]
 
 
+def append_durably(path, text):
+    with open(path, "a", opener=lambda name, flags: os.open(name, flags | os.O_SYNC, 0o600)) as file:
+        file.write(text)
+
+
+def fields_of(message):
+    with contextlib.suppress(ValueError, TypeError, RecursionError):
+        if isinstance(fields := json.loads(message.value()), dict):
+            return fields
+    raise ValueError("it is not a JSON object")
+
+
 def change_of(fields, day=None):
-    row = [str(fields[name]) if type(fields[name]) is int else fields[name] for name in FIELDS]
+    # Kafka spreads empty keys over the partitions, so these would pass for a pair with no order.
+    if fields.get("household") == "":
+        raise ValueError("the household is empty")
+    for name in FIELDS:
+        if type(fields.get(name)) not in (str, int) or fields[name] == "":
+            raise ValueError(f"its field {name} is missing, empty, or neither text nor an integer")
+    row = [str(fields[name]) for name in FIELDS]
     # Reach refuses these too, but they would upset the line numbers of its other bad rows.
     if re.search("[\x00-\x1f]", "".join(row)):
         raise ValueError("an ID has a control character")
     if any(len(cell.encode()) > 256 for cell in row):
         raise ValueError("an ID has over 256 bytes")
-    # Kafka spreads empty keys over the partitions, so these would pass for a pair with no order.
-    if not all(row):
-        raise ValueError("a field is empty")
     if row[-1] not in ("add", "remove"):
         raise ValueError("the op must be add or remove")
     return Change(*row, day)
@@ -596,6 +653,7 @@ def read_options():
     start.add_argument("--go-on-from", metavar="CLUSTER", help="a new group copies that cluster's offsets")
     start.add_argument("--from-start", action="store_true", help="a new group reads the whole topic")
     parser.add_argument("--accept", choices=["expired", "partitions", "reset"], help="move the group past that, and exit")
+    parser.add_argument("--dead-letters", metavar="FILE", help="append messages that cannot be saved, and go on")
     parser.add_argument("--ignore-field", metavar="NAME", action="append", default=[], help="it changes no pair")
     parser.add_argument("--key-case", choices=["lower", "upper", "any"], default="lower", help="of digests in keys")
     parser.add_argument("--unordered", action="store_true", help="take one pair's changes from several partitions")
@@ -605,9 +663,7 @@ def read_options():
     return parser.parse_args()
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-    options = read_options()
+def main(options):
     reach = Reach.in_folder(options.folder)
     cluster = reach.fence()["cluster"]
     while True:
@@ -622,3 +678,15 @@ if __name__ == "__main__":
         finally:
             group.consumer.close()
         time.sleep(1)
+
+
+if __name__ == "__main__":
+    for each in signal.SIGINT, signal.SIGTERM:
+        signal.signal(each, lambda *_: sys.exit())
+    try:
+        main(read_options())
+    except SystemError as error:
+        # Kafka's library wraps the exit if the signal comes while it is calling back into Python.
+        while isinstance(error, SystemError) and error.__cause__:
+            error = error.__cause__
+        raise error

@@ -45,7 +45,11 @@ record IdLists(ReachClient client, When when) {
     for (Path file : files) {
       List<Line> lines =
           SegmentFile.read(
-              file, /* changes= */ false, /* needsLineEnd= */ false, this::refuseSegments, this::hasHad);
+              file,
+              /* changes= */ false,
+              /* needsLineEnd= */ false,
+              this::refuseSegments,
+              this::hasHad);
       all.addAll(unescaped(meant(withoutTotals(lines)), "name it on the command line"));
     }
     return all;
@@ -97,7 +101,10 @@ record IdLists(ReachClient client, When when) {
                 .formatted(file, BadInput.quote(line.bare())));
       }
       if (!line.hasMore() && !ids.get(at).equals(line.bare())) {
-        throw twoReadings(line.written(), line.bare(), "pass --verbatim-ids if it is meant as written, or write it bare");
+        throw twoReadings(
+            line.written(),
+            line.bare(),
+            "pass --verbatim-ids if it is meant as written, or write it bare");
       }
     }
     return unescaped(ids, "pass --verbatim-ids");
@@ -153,8 +160,8 @@ record IdLists(ReachClient client, When when) {
   }
 
   /// Refuses what may be the row of a table with no header: a segment's ID and more cells. A list
-  /// in which some line is a segment as it stands is no table, so its `|` and `;` are part of IDs. A
-  /// comma is too common for that.
+  /// in which some line is a segment as it stands is no table, so its `|` and `;` are part of IDs.
+  /// A comma is too common for that.
   private void refuseRows(List<Line> lines, Set<String> existing) {
     List<Line> doubtful =
         lines.stream()
@@ -169,10 +176,13 @@ record IdLists(ReachClient client, When when) {
             || doubtful.stream().limit(MOST_UNKNOWN).map(Line::written).anyMatch(this::hasHad);
     for (Line line : doubtful) {
       boolean isChild =
-          line.written().startsWith(line.bare() + "|") || line.written().startsWith(line.bare() + ";");
+          line.written().startsWith(line.bare() + "|")
+              || line.written().startsWith(line.bare() + ";");
       if (!(isChild && isNoTable) && !hasHad(line.written())) {
         throw twoReadings(
-            line.written(), line.bare(), "put it in quotes if it is one ID, or name the columns in a header");
+            line.written(),
+            line.bare(),
+            "put it in quotes if it is one ID, or name the columns in a header");
       }
     }
   }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ import reach.api.TokenRequest;
 import reach.base.Json;
 import reach.client.ReachClient;
 import reach.faults.TestPorts;
+import tools.jackson.databind.JsonNode;
 
 /// The example Kafka consumer, over a stand-in for Kafka's library whose broker is a folder.
 class KafkaConsumerIT extends WithCluster {
@@ -240,10 +242,14 @@ class KafkaConsumerIT extends WithCluster {
         IntStream.range(0, 2_500)
             .mapToObj(n -> message("good", new UUID(-1, n).toString(), "add"))
             .toArray(String[]::new));
-    assertThat(refusal("--ignore-field", "source")).contains("'expires_at'", "--ignore-field");
+    String setAside = "--dead-letters=" + temp.resolve("dead");
+    assertThat(refusal("--ignore-field", "source", setAside))
+        .contains("'expires_at'", "--ignore-field");
     assertThat(committed()).isEqualTo("0");
-    copyThrough("2509", "--ignore-field", "source", "--ignore-field", "expires_at");
+    copyThrough("2509", "--ignore-field", "source", "--ignore-field", "expires_at", setAside);
 
+    assertThat(deadLetters().map(letter -> letter.path("offset").asInt()))
+        .containsExactlyInAnyOrder(1, 2, 3, 4, 5, 6);
     assertThat(count("good")).isEqualTo(2_500);
     assertThat(count("good", "odd")).isEqualTo(2_500);
     assertThat(count("7")).isEqualTo(1);
@@ -392,7 +398,7 @@ class KafkaConsumerIT extends WithCluster {
     copyThrough("204 1");
 
     assertThat(count("web/a")).isEqualTo(49);
-    assertThat(lastLog()).contains("a field is empty", "dropped 1 adds that have expired");
+    assertThat(lastLog()).contains("the household is empty", "dropped 1 adds that have expired");
     assertThat(Json.MAPPER.readTree(get(0, "/v1/snapshot").body()).path("snapshot").asLong())
         .isLessThan(before + 20);
   }
@@ -532,6 +538,66 @@ class KafkaConsumerIT extends WithCluster {
             .toArray(String[]::new));
     assertThat(refusal()).contains("--many-segments");
     copyThrough("3000", "--many-segments");
+  }
+
+  @Test
+  void aMessageThatCannotBeSavedStopsItUntilItHasAPlaceForThose() throws Exception {
+    String avro = "\0\0\0\0\1\2s\2h\6add";
+    publish(0, message("s", "a", "add"), "h\t" + avro);
+    assertThat(refusal()).contains("offset 1 of partition 0", "not a JSON", "--dead-letters");
+    assertThat(refusal("--dead-letters", temp.resolve("no/such").toString())).contains("no/such");
+    assertThat(committed()).isEqualTo("0");
+
+    copyThrough("2", "--dead-letters", temp.resolve("dead").toString());
+    assertThat(count("s")).isEqualTo(3);
+    assertThat(deadLetters().map(letter -> new String(letter.path("value").binaryValue(), UTF_8)))
+        .containsExactly(avro);
+
+    publish(0, message("s", "1234.0", "remove"));
+    assertThat(refusal()).contains("offset 2 of partition 0", "spreadsheet");
+    assertThat(committed()).isEqualTo("2");
+  }
+
+  @Test
+  void everyPartitionKeepsItsSignHoweverManyOthersThereAreAndHoweverBusy() throws Exception {
+    int partitions = 300;
+    IntFunction<String> allAt = offset -> (offset + " ").repeat(partitions).strip();
+    for (int partition = 0; partition < partitions; partition++) {
+      publish(partition, message("t", "h" + partition, "add"));
+    }
+    copyThrough(allAt.apply(1), "--unordered");
+
+    Files.writeString(temp.resolve("elsewhere"), "0");
+    Process busy = consumer(gateway, "--unordered");
+    for (int round = 2; round < 8; round++) {
+      for (int partition = 1; partition < partitions; partition++) {
+        publish(partition, message("t", "h" + partition, "add"));
+      }
+      awaitOffsets(allAt.apply(round).replaceFirst("\\d", "1"));
+    }
+    busy.destroy();
+    busy.waitFor();
+
+    Files.writeString(offsets(), allAt.apply(0).replace(' ', '\n'));
+    for (int partition : List.of(partitions - 1, 0)) {
+      Files.writeString(temp.resolve("partition-" + partition), "");
+      assertThat(refusal("--unordered")).contains("partition " + partition + " has other messages");
+    }
+  }
+
+  @Test
+  void aSignalInsideKafkasLibraryEndsItQuietly() throws Exception {
+    publish(0);
+    Files.createFile(temp.resolve("busy"));
+    Process running = consumer(gateway);
+    await().atMost(WAIT).until(() -> Files.exists(temp.resolve("inside")));
+    running.destroy();
+    assertThat(exitOf(running)).isZero();
+    assertThat(lastLog()).isEmpty();
+  }
+
+  private Stream<JsonNode> deadLetters() throws IOException {
+    return Files.readAllLines(temp.resolve("dead")).stream().map(Json.MAPPER::readTree);
   }
 
   private void useTokenFor(String... prefixes) throws Exception {

@@ -205,7 +205,11 @@ public final class SegmentLists {
             () ->
                 new BadInput(
                     "%s is not a list like [a, b] or [\"a\", \"b\"]; %s"
-                        .formatted(BadInput.quote(cell), cell.contains("\\") ? "export it as CSV, since its backslashes may be a database's escapes" : ASK)));
+                        .formatted(
+                            BadInput.quote(cell),
+                            cell.contains("\\")
+                                ? "export it as CSV, since its backslashes may be a database's escapes"
+                                : ASK)));
   }
 
   private List<String> plain(String cell, String bare) {

@@ -30,7 +30,8 @@ final class ParseFailures {
     }
     if (cause.contains("after closing quote")) {
       return new BadInput(
-          "text follows a closing quote; inside quotes, write a quote as \"\", and not with a backslash" + advice);
+          "text follows a closing quote; inside quotes, write a quote as \"\", and not with a backslash"
+              + advice);
     }
     if (cause.contains("maximum buffer size") || cause.contains("size of")) {
       return new BadInput(

@@ -68,7 +68,8 @@ public final class RateCard {
     @Option(
         names = "--apostrophes",
         negatable = true,
-        description = "Keep or drop the apostrophe of cells such as '96. Default: as the file shows.")
+        description =
+            "Keep or drop the apostrophe of cells such as '96. Default: as the file shows.")
     @Nullable Boolean keepsApostrophes;
 
     @Option(
@@ -102,10 +103,7 @@ public final class RateCard {
 
   /// Gives the valid rows to `sink`, and returns the first of the others.
   public static List<BadRow> read(
-      InputStream in,
-      Options options,
-      Consumer<String> notes,
-      Consumer<DetailCsv.Row> sink)
+      InputStream in, Options options, Consumer<String> notes, Consumer<DetailCsv.Row> sink)
       throws IOException {
     var sheet = new SegmentSheet(in);
     List<BadRow> bad = new ArrayList<>();

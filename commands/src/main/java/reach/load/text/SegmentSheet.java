@@ -72,7 +72,12 @@ final class SegmentSheet {
       if (cells.size() < RowShape.filled(names) || RowShape.filled(cells) > names.size()) {
         throw new BadInput(
             "the header has %d columns and this row has %d; %s"
-                .formatted(RowShape.filled(names), cells.size(), cells.stream().anyMatch(cell -> cell.endsWith("\\")) ? Escapes.REMEDY : "put quotes around a cell that contains the delimiter"));
+                .formatted(
+                    RowShape.filled(names),
+                    cells.size(),
+                    cells.stream().anyMatch(cell -> cell.endsWith("\\"))
+                        ? Escapes.REMEDY
+                        : "put quotes around a cell that contains the delimiter"));
       }
     }
 

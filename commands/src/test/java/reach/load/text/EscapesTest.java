@@ -9,7 +9,8 @@ import reach.load.Loaded;
 
 class EscapesTest {
   @ParameterizedTest
-  @ValueSource(strings = {"'", "\"", "\\", "0", "b", "f", "n", "r", "t", "v", ",", ";", "|", "\t", "\n"})
+  @ValueSource(
+      strings = {"'", "\"", "\\", "0", "b", "f", "n", "r", "t", "v", ",", ";", "|", "\t", "\n"})
   void noEscapeOfADatabaseBecomesPartOfAnId(String escaped) {
     String id = "o\\" + escaped + "hara1";
     assertThat(Loaded.text("segment\thousehold\na\t" + id + "\n").refusal()).contains("backslash");
@@ -32,7 +33,8 @@ class EscapesTest {
     String text = "segment,household\nAuto\\trucks,h1\n";
     assertThat(Loaded.text(text, "--allow-segment", "Auto\\trucks").saved())
         .containsExactly("Auto\\trucks>h1");
-    assertThat(Loaded.erase("CORP\\tom1\n", "--verbatim-ids").pairs()).containsExactly("CORP\\tom1");
+    assertThat(Loaded.erase("CORP\\tom1\n", "--verbatim-ids").pairs())
+        .containsExactly("CORP\\tom1");
     assertThat(Loaded.text("segment,household\nAuto\\Trucks,CORP\\ann\n").saved())
         .containsExactly("Auto\\Trucks>CORP\\ann");
     assertThat(Loaded.text("{\"segment\": \"a\", \"household\": \"CORP\\\\tom\"}").saved())

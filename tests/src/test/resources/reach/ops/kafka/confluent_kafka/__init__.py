@@ -9,6 +9,7 @@ policy         the topic's cleanup.policy
 offsets/GROUP  a line for each partition: its offset, and after a space any metadata
 elsewhere      the partitions that a paused member has
 standby        while it exists, a member that joins waits for its partitions
+busy           while it exists, a member stays inside the library, and makes the file `inside`
 members/GROUP  the process that joined last. It has every other partition, and only it can commit.
 """
 
@@ -85,6 +86,12 @@ class Consumer:
 
     def consume(self, num_messages, timeout):
         time.sleep(timeout / 10)
+        try:
+            while (self.folder / "busy").exists() and self.joined:
+                (self.folder / "inside").touch()
+                time.sleep(0.05)
+        except SystemExit as exit:
+            raise SystemError("returned a result with an exception set") from exit
         messages = []
         for number, position in self.positions.items():
             lines, oldest = self.lines(number), int(read(self.folder / "oldest", "0"))
