@@ -69,6 +69,7 @@ class SliceFormatTest {
       new Change.Pairs(0, ONE, new int[] {0, 2}, new int[] {3, ~4}, 20_000),
       new Change.Commit(9, 20_000, segment),
       new Change.Redate(20_000, segment),
+      new Change.Expire(20_000, 30, segment, /* recovers= */ false),
       new Change.Expire(20_000, 30, segment)
     };
     String pairs = "0100" + "0105000000000000000106000000" + "010202000000" + "0203000000fbffffff";
@@ -83,7 +84,8 @@ class SliceFormatTest {
                 + ("0a" + day + pairs)
                 + ("0b09" + day + bitmap)
                 + ("0c" + day + bitmap)
-                + ("0d" + day + "1e" + bitmap));
+                + ("0d" + day + "1e" + bitmap)
+ + ("0e" + day + "1e" + bitmap));
     assertThat(SliceFormat.write(SliceFormat.read(slice).toArray(Change[]::new))).isEqualTo(slice);
   }
 

@@ -30,7 +30,7 @@ import reach.store.MemoryStore;
 import tools.jackson.databind.JsonNode;
 
 /// What the gateway and the sweeper write, as a plain store applies it.
-class ExpiryTest extends WithGateway {
+class ExpiryTest extends WithStores {
   @Test
   void aPairCountsForItsDaysItsOwnIncluded() {
     upload("", "web/a,old");

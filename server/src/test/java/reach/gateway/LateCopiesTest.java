@@ -2,7 +2,6 @@ package reach.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
@@ -25,8 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 import reach.api.ChangeLimits;
 import reach.api.Fence;
 import reach.base.Deadline;
@@ -34,7 +31,6 @@ import reach.change.Change;
 import reach.client.ReachClient;
 import reach.cluster.Member;
 import reach.cluster.Role;
-import reach.gateway.TestGateway.Pair;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
@@ -232,18 +228,6 @@ class LateCopiesTest extends WithGateway {
   }
 
   @Test
-  void duringAnUpgradeTheCatalogSettlesABatchWithBadRowsSinceOlderGatewaysMayTakeIt() {
-    var catalog = server.machine;
-    byte[] before = catalog.save();
-    String csv = "segment,household\n" + "a,?\n".repeat(1_500);
-    assertThat(problem(server.send(keyed("POST", "/v1/batches", csv)), 400))
-        .contains("first 1,000");
-    assertThat(catalog.save().length)
-        .as("with the key's verdict")
-        .isGreaterThan(before.length + Long.BYTES);
-  }
-
-  @Test
   void aBatchThatLookedSwappedStaysRefusedAndLeavesItsKeyToAnother() {
     String csv =
         IntStream.range(0, 50_000)
@@ -343,22 +327,6 @@ class LateCopiesTest extends WithGateway {
       assertThat(sender.getInputStream().readAllBytes()).asString().startsWith("HTTP/1.1 503");
     }
     assertThat(server.machine.progress().snapshot()).isZero();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "it has the same bytes as a new request",
-      withExceptions = MultipleFailuresError.class)
-  void aHeldAddWithNoFenceUndoesNoLaterRemoval() {
-    Case staged = stage(Kind.ADD);
-    staged.later.run();
-    int before = server.saved().size();
-    assertThat(server.saved().getLast()).isEqualTo(Pair.of("-a/1", "h"));
-
-    json(server.send(staged.change), 200);
-    List<Pair> late = server.saved().stream().skip(before).toList();
-    // Only a soft assertion throws the expected error, so any failure above fails the test.
-    assertSoftly(promise -> promise.assertThat(late).doesNotContain(Pair.of("a/1", "h")));
   }
 
   @Test

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import reach.api.ChangeLimits;
 import reach.change.Change;
 
-class LoadsTest extends WithGateway {
+class LoadsTest extends WithStores {
   private static final String REPLACE = "{\"mode\": \"replace\"}";
 
   private String openLoad() {
@@ -27,7 +27,7 @@ class LoadsTest extends WithGateway {
     return server.post("/v1/batches?load=" + load, "segment,household\n" + rows);
   }
 
-  private HttpResponse<String> keyed(String path, String key, String body) {
+  private HttpResponse<String> postKeyed(String path, String key, String body) {
     return server.send(
         server.request(path).header("Idempotency-Key", key).POST(BodyPublishers.ofString(body)));
   }
@@ -88,8 +88,8 @@ class LoadsTest extends WithGateway {
     json(stage(load, "a,h\n"), 200);
     String commit = "/v1/loads/" + load + "/commit";
 
-    var first = json(keyed(commit, "k", ""), 409);
-    assertThat(json(keyed(commit, "k", ""), 409)).isEqualTo(first);
+    var first = json(postKeyed(commit, "k", ""), 409);
+    assertThat(json(postKeyed(commit, "k", ""), 409)).isEqualTo(first);
   }
 
   private String openLoad(String prefix) {
@@ -110,12 +110,12 @@ class LoadsTest extends WithGateway {
 
     String commit = "/v1/loads/" + load + "/commit";
     assertThat(problem(server.post(commit, ""), 409)).contains("two thirds");
-    String first = keyed(commit + "?allow_shrink=true", "k", "").body();
+    String first = postKeyed(commit + "?allow_shrink=true", "k", "").body();
     assertThat(first).contains(figures);
     assertThat(server.changes())
         .endsWith(new Change.Delete(new int[] {1, 2}), new Change.Commit(2));
     server.segmentSize = 1;
-    assertThat(keyed(commit + "?allow_shrink=true", "k", "").body()).isEqualTo(first);
+    assertThat(postKeyed(commit + "?allow_shrink=true", "k", "").body()).isEqualTo(first);
   }
 
   @Test
@@ -145,20 +145,20 @@ class LoadsTest extends WithGateway {
 
   @Test
   void aLoadThatHasEndedTakesOnlyRetries() {
-    String load = json(keyed("/v1/loads", "open", REPLACE), 200).get("load").asString();
+    String load = json(postKeyed("/v1/loads", "open", REPLACE), 200).get("load").asString();
     String batch = "segment,household\na,1\n";
-    String staged = keyed("/v1/batches?load=" + load, "batch", batch).body();
+    String staged = postKeyed("/v1/batches?load=" + load, "batch", batch).body();
     String commit = "/v1/loads/" + load + "/commit";
-    String committed = keyed(commit, "commit", "").body();
+    String committed = postKeyed(commit, "commit", "").body();
 
-    assertThat(keyed(commit, "commit", "").body()).isEqualTo(committed);
-    assertThat(keyed("/v1/batches?load=" + load, "batch", batch).body()).isEqualTo(staged);
-    assertThat(keyed("/v1/loads", "open", REPLACE).body()).contains(load);
+    assertThat(postKeyed(commit, "commit", "").body()).isEqualTo(committed);
+    assertThat(postKeyed("/v1/batches?load=" + load, "batch", batch).body()).isEqualTo(staged);
+    assertThat(postKeyed("/v1/loads", "open", REPLACE).body()).contains(load);
     assertThat(problem(stage(load, "a,2\n"), 409)).contains("committed at snapshot 3");
     problem(stage(load, ""), 409);
     problem(server.post(commit, ""), 409);
     problem(abandon(load), 409);
-    problem(keyed(commit, "batch", ""), 422);
+    problem(postKeyed(commit, "batch", ""), 422);
     assertThat(server.blocks).hasSize(3);
   }
 
@@ -185,7 +185,7 @@ class LoadsTest extends WithGateway {
     problem(stage(load + "&load=" + load, "a,1\n"), 400);
     problem(stage(load + "0", "a,1\n"), 410);
     problem(server.post("/v1/batches?Load=" + load, "segment,household\na,1\n"), 400);
-    problem(keyed("/v1/batches?load=" + load, "k", "segment,household,op\na,1,add\n"), 400);
+    problem(postKeyed("/v1/batches?load=" + load, "k", "segment,household,op\na,1,add\n"), 400);
     problem(server.post("/v1/loads", "{\"mode\": \"append\"}"), 400);
     server.history = Optional.of("second");
     assertThat(problem(stage(load, "a,1\n"), 410)).contains("accepted a loss");

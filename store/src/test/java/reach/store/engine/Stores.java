@@ -60,7 +60,7 @@ public final class Stores {
 
   /// Only a mend reads it, so damage to it is never refused.
   static void dropSpareIndex(Path dir) throws IOException {
-    Path spare = dir.resolve("index.spare.details");
+    Path spare = dir.resolve("index.spare");
     assertThat(spare).hasSameBinaryContentAs(dir.resolve("index"));
     Files.delete(spare);
   }

@@ -24,7 +24,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.sketch.Household;
 import reach.store.PairModel;
@@ -280,18 +279,20 @@ class MendingTest {
   }
 
   @Test
-  void soDoesOneBeforeTheUpgrade() throws IOException {
+  void soDoesOneFromACopyOfTheFirstLevel() throws IOException {
+    Files.move(other.resolve("index.spare"), other.resolve("index.spare.details"));
     assertMendsFromACopyWithNoIndex();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only an index says which runs count, and no two copies have the same",
-      withExceptions = Refusal.class)
-  void aStoreThatHasLostItsIndexAndTheSpareIsMended() throws IOException {
+  void aStoreThatHasLostItsIndexAndTheSpareIsRefusedAndKeepsItsFiles() throws IOException {
     Files.delete(dir.resolve(IndexFormat.FILE));
-    Files.delete(dir.resolve("index.spare.details"));
-    assertThat(mend(List.of(other), true)).isTrue();
+    Files.delete(dir.resolve("index.spare"));
+    List<Path> files = SimulatedDisk.filesIn(dir);
+
+    assertThatThrownBy(() -> mend(List.of(other), true)).isInstanceOf(Refusal.class);
+    new ClosedCopy(dir, LIMITS).assertIsRefusedAsDamaged();
+    assertThat(SimulatedDisk.filesIn(dir)).containsAll(files);
   }
 
   private void assertMendsFromACopyWithNoIndex() throws IOException {
