@@ -1,18 +1,22 @@
-# A gateway gave wrong sizes from the healing of one group until that of all
-
-**Found by** a second look at [what the audit of sizes left open](healthy-before-healing-ends.md).
+# Queries got wrong sizes while copies were healed
 
 **How it showed.** In a test of the solver whose steps came from a copy that lacked 300 pairs, a search listed 300 and not 600.
 
-**Cause.** A gateway knows only sums over all groups. So no audit ends while any group's copies differ, and the window was the whole healing, not only the time after it.
+**Cause.** A copy answered until it gave way, and a gateway's sizes are only ever added to. So they stayed wrong until its next audit, which cannot end while any group's copies differ.
 
-**Fix.** Once an audit has seen two replicas differ, each query with up to 200,000 segments asks the shards for their sizes, as a pinned one does. Clusters whose copies agree never take that path.
+**The first fix,** in 0.8.0, had pools of up to 200,000 segments counted afresh once an audit had seen copies differ. Larger pools, and healing between two audits, stayed open. Refusing queries was ruled out, since it would have stopped plans for a whole roll.
 
-**What stays open.** Larger pools still use the table, since counting all sizes takes a minute or two at the largest size. So does any query if copies differ and are healed between two audits.
-`SizeAuditTest.noQueryGetsWrongSizesOnceTheReplicasAgree` is still expected to fail.
+**Fix.** Data of level 7 now comes only after a full stop, when no gateway has sizes. If the cluster has ever had a date, a replica that is opened at that level gives no answer, step or backup until it agrees with every other holder.
+The leader raises the level only after that, so the level itself records that the comparison is due, and no restart can skip it. The audit stays, without its cases for a roll.
 
-**Options that lost.** An audit before each query would close only the last second, and put a paused replica in every query's way. Refusing large pools until all groups agree would stop plans for the whole roll, while harmed copies answer the others anyway.
+**Options that lost.**
 
-**Cost.** Until the audit passes, such queries cost the shards a look-up for each segment.
+| option | why not |
+|---|---|
+| Go on without a holder that has been dead for `dead_seconds`. | In the known case the node that was down has the one sound copy. If it wins later, the sizes are wrong again. |
+| Hold only the replicas that have days. | A harmed copy may have lost them all, and would answer before a peer told it. |
+| Refuse at the gateways. | Their sizes would still be built from the losers. |
 
-**Test.** `SolverTest.smallPoolsAreCountedAfreshOnceCopiesHaveBeenSeenToDiffer`.
+**Cost.** Such a cluster answers no query until each copy has been read three times, at full speed.
+
+**Tests.** `FirstLevelTest`. It replaces a test that spoiled a gateway's table by hand, and was expected to fail.

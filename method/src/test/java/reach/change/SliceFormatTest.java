@@ -85,7 +85,7 @@ class SliceFormatTest {
                 + ("0b09" + day + bitmap)
                 + ("0c" + day + bitmap)
                 + ("0d" + day + "1e" + bitmap)
- + ("0e" + day + "1e" + bitmap));
+                + ("0e" + day + "1e" + bitmap));
     assertThat(SliceFormat.write(SliceFormat.read(slice).toArray(Change[]::new))).isEqualTo(slice);
   }
 

@@ -13,6 +13,7 @@ import reach.manifest.Block;
 import reach.manifest.BlockPage;
 import reach.manifest.Command.NewHolder;
 import reach.manifest.Layout;
+import reach.wire.FormatLevel;
 
 /// Counts the blocks' missing copies, and finds new holders for blocks that are on log nodes that
 /// are gone, or in too few failure domains.
@@ -84,8 +85,10 @@ final class BlockCopies {
             .filter(each -> observation.log(each).orElseThrow().auditedEpoch() >= epoch)
             .collect(Collectors.toSet());
     int wanted = layout.copies(Role.LOG);
-    return holdersWith(node, observation)
-        .allMatch(holders -> holders.stream().filter(complete::contains).count() >= wanted);
+    // Below this level a new holder does not advance the epoch.
+    return layout.view().level() >= FormatLevel.SECOND
+        && holdersWith(node, observation)
+            .allMatch(holders -> holders.stream().filter(complete::contains).count() >= wanted);
   }
 
   private static Stream<List<String>> holdersWith(String node, Observation observation) {

@@ -138,7 +138,7 @@ final class Reconciler {
 
     recordLosses(observation);
     chooseSolver(observation);
-    recordLevel(status, state.layout().view().level());
+    recordLevel(observation, status);
     long covered = Truncation.coveredThrough(observation);
     if (covered > state.progress().truncated()) {
       commit(new Command.Truncate(state.progress().epoch(), covered));
@@ -222,11 +222,26 @@ final class Reconciler {
   }
 
   /// A cluster that was stopped, and started on a release that cannot write its level, has moved
-  /// on.
-  private void recordLevel(ClusterStatus status, int recorded) {
-    if (FormatLevel.current() > recorded && status.oldNodes().isEmpty()) {
+  /// on. But the old level is what makes replicas wait for their comparison, so it stays until
+  /// then.
+  private void recordLevel(Observation observation, ClusterStatus status) {
+    if (FormatLevel.current() > observation.layout().view().level()
+        && status.oldNodes().isEmpty()
+        && status.movingGroups() == 0
+        && observation.groups().allMatch(group -> isCompared(group, observation))) {
       commit(new Command.RaiseLevel(FormatLevel.current()));
     }
+  }
+
+  /// Whether each holder has opened the group, and is neither converting nor comparing.
+  private static boolean isCompared(int group, Observation observation) {
+    return observation.layout().placement(group).holders().stream()
+        .allMatch(
+            node ->
+                observation
+                    .shard(node)
+                    .map(shard -> shard.claim(group).isPresent() && shard.converting() == null)
+                    .orElse(false));
   }
 
   private Heartbeat heartbeat(ManifestMachine.State state, Member member) {

@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import reach.api.Voters;
 import reach.api.When;
 import reach.base.Deadline;
+import reach.base.Scope;
 import reach.cluster.Member;
 import reach.cluster.VoterSet;
 import reach.expiry.VotedDate;
@@ -193,6 +194,9 @@ record ControlRoutes(Backend backend, ClusterName cluster) {
 
   Reply status(Exchange exchange) {
     ClusterStatus status = administration().status(exchange.deadline());
+    if (!exchange.caller().scope().equals(Scope.ALL)) {
+      status = status.namingNoSegments();
+    }
     Deadline briefly = exchange.deadline().atMost(Timing.QUICK_TIMEOUT);
     Optional<VotedDate> date = backend.dating().expiry().dateForReport(briefly);
     return Reply.ok(status.withWarnings(date.map(VotedDate::warnings).orElse(List.of())));

@@ -37,12 +37,24 @@ public record ClusterStatus(
   /// How the warning of an unfinished restore begins, in every release.
   public static final String RESTORING = "The cluster is being restored";
 
+  /// How the warning begins that names segments, which may be any team's.
+  public static final String DOUBTED = "Copies differed in these segments";
+
   public ClusterStatus {
     // A 0.3.0 cluster sends none.
     warnings = Objects.requireNonNullElse(warnings, List.of());
   }
 
   public ClusterStatus withWarnings(List<String> more) {
+    return withOnly(Stream.concat(warnings.stream(), more.stream()).toList());
+  }
+
+  /// As a team's token may see it.
+  public ClusterStatus namingNoSegments() {
+    return withOnly(warnings.stream().filter(warning -> !warning.startsWith(DOUBTED)).toList());
+  }
+
+  private ClusterStatus withOnly(List<String> changed) {
     return new ClusterStatus(
         healthy,
         leader,
@@ -55,7 +67,7 @@ public record ClusterStatus(
         unavailableShards,
         nodes,
         unservable,
-        Stream.concat(warnings.stream(), more.stream()).toList(),
+        changed,
         level);
   }
 

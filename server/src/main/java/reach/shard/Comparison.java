@@ -13,6 +13,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reach.store.DayDigest;
 import reach.store.Store;
 
@@ -23,6 +24,23 @@ final class Comparison {
   record Range(int group, long snapshot, int first, int last) {
     static Range empty(int group, long snapshot) {
       return new Range(group, snapshot, 0, -1);
+    }
+
+    Range at(long other) {
+      return new Range(group, other, first, last);
+    }
+
+    Range lowerPart() {
+      return new Range(group, snapshot, first, middle());
+    }
+
+    Range upperPart() {
+      return new Range(group, snapshot, middle() + 1, last);
+    }
+
+    /// The last range goes far beyond any segment, so it is cut much earlier.
+    private int middle() {
+      return (int) Math.min((first + last) >>> 1, 16L * first + 1_024);
     }
 
     DayDigest digestIn(Store store) throws IOException {
@@ -43,6 +61,10 @@ final class Comparison {
   /// The last segments of the ranges that are being split, nearest first.
   private final Deque<Integer> ends = new ArrayDeque<>();
 
+  /// The ranges in which another copy differs from this one.
+  private final List<Range> differing = new ArrayList<>();
+
+  private @Nullable Dispute dispute;
   private volatile int compared = -1;
   private boolean differedBefore;
 
@@ -73,11 +95,14 @@ final class Comparison {
     others.forEach(other -> given.add(other.apply(range)));
     given.add(range.digestIn(store));
     if (first < last && !suspects(given, DayDigest::mayRefute).isEmpty()) {
-      ends.push(middleOf(first, last));
+      ends.push(range.lowerPart().last);
       return;
     }
     refuted.addAll(suspects(given, DayDigest::refutes));
     ends.poll();
+    if (given.stream().anyMatch(given.getLast()::differsFrom)) {
+      differing.add(range);
+    }
     sums = IntStream.range(0, given.size()).mapToObj(i -> sums.get(i).plus(given.get(i))).toList();
     compared = range.last;
   }
@@ -86,11 +111,6 @@ final class Comparison {
     return unrefuted()
         .filter(i -> given.stream().anyMatch(other -> accuses.test(other, given.get(i))))
         .toList();
-  }
-
-  /// The last range goes far beyond any segment, so it is cut much earlier.
-  private static int middleOf(int first, int last) {
-    return (int) Math.min((first + last) >>> 1, 16L * first + 1_024);
   }
 
   private Stream<Integer> unrefuted() {
@@ -116,5 +136,13 @@ final class Comparison {
     return isDone() && soundest.differsFrom(sums.getLast())
         ? OptionalInt.of(sums.indexOf(soundest))
         : OptionalInt.empty();
+  }
+
+  /// That with the [#sounder] copy, which there must be.
+  Dispute dispute() {
+    if (dispute == null) {
+      dispute = new Dispute(others.get(sounder().orElseThrow()), differing);
+    }
+    return dispute;
   }
 }

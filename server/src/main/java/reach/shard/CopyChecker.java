@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,19 +20,25 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
-import reach.manifest.client.Administration;
+import reach.cluster.Role;
+import reach.names.NameLookup;
 import reach.runtime.Host;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 import reach.runtime.Workers;
 import reach.store.DayDigest;
-import reach.wire.FormatLevel;
+import reach.store.Store;
 
 /// Finds the replicas that release 0.7.0 left unlike their peers. Each that has days is compared
 /// with the other holders, once after it is opened, and is rebuilt if one of those is sounder.
 ///
-/// Its files stay until the new copy is installed. So if the sounder one is lost meanwhile, this
-/// one is [opened again][Salvage].
+/// A replica that was opened at format level 7 [answers nothing][Replica#awaitsComparison] until
+/// all copies agree, and the level rises only after that. So no answer, backup or gateway's sizes
+/// come from a copy that loses.
+///
+/// A loser's files stay until the new copy is installed. So if the sounder one is lost meanwhile,
+/// this one is [opened again][Salvage]. They stay longer if the winner cannot be [shown
+/// sound][Dispute].
 final class CopyChecker {
   private static final Logger LOG = LoggerFactory.getLogger(CopyChecker.class);
   private static final String METHOD = "shard.digest";
@@ -43,7 +48,7 @@ final class CopyChecker {
   /// A step that took longer than a tenth of this was waiting.
   private static final Duration LONGEST_REST = Duration.ofSeconds(3);
 
-  /// A peer that refuses so often is down or on 0.7.0, and `status` does not wait for it.
+  /// A peer that refuses so often is down, and `status` does not wait for it.
   private static final int MOST_REFUSALS = 3;
 
   /// These come from a peer that can compare, once it is less busy or this replica has caught up.
@@ -54,6 +59,7 @@ final class CopyChecker {
   private final ShardContext node;
   private final Host host;
   private final Replicas replicas;
+  private final DoubtedSegments doubts;
   private final AbsentPeers absent;
   private final Map<Pairing, Comparison> comparisons = new ConcurrentHashMap<>();
 
@@ -66,8 +72,9 @@ final class CopyChecker {
 
   private int turns;
 
-  CopyChecker(ShardContext node, Replicas replicas) {
+  CopyChecker(ShardContext node, Replicas replicas, DoubtedSegments doubts) {
     this.node = node;
+    this.doubts = doubts;
     this.replicas = replicas;
     host = node.host();
     absent = new AbsentPeers(host);
@@ -87,14 +94,12 @@ final class CopyChecker {
             });
   }
 
-  /// Whether a replica may yet turn out to differ from a peer that answers. `reach upgrade` waits
-  /// for this, so afterwards only a difference that has shown counts.
+  /// Whether a replica awaits its comparison, or has been seen to differ from a peer that answers.
   boolean isInDoubt() {
-    boolean upgraded = FormatLevel.current() >= FormatLevel.SECOND;
-    return pairings()
-        .filter(each -> refused.getOrDefault(each, 0) < MOST_REFUSALS && !isStalled(each))
-        .map(this::comparisonOf)
-        .anyMatch(comparison -> comparison.differs() || !(upgraded || comparison.isDone()));
+    return withAllHolders().anyMatch(each -> each.replica.awaitsComparison())
+        || pairings()
+            .filter(each -> refused.getOrDefault(each, 0) < MOST_REFUSALS && !isStalled(each))
+            .anyMatch(each -> comparisonOf(each).differs());
   }
 
   /// Takes one comparison a step further, and returns how long to rest.
@@ -104,8 +109,11 @@ final class CopyChecker {
     comparisons.keySet().retainAll(Stream.concat(all.stream(), withAllHolders()).toList());
     refused.keySet().retainAll(all);
     stalled.keySet().forEach(peer -> probe(peer, all));
+    all.stream().filter(this::agrees).forEach(each -> each.replica.noteAgreement());
     List<Pairing> open =
-        all.stream().filter(each -> !comparisonOf(each).isDone() && !isStalled(each)).toList();
+        all.stream()
+            .filter(each -> (!comparisonOf(each).isDone() || mustGiveWay(each)) && !isStalled(each))
+            .toList();
     if (open.isEmpty()) {
       return Timing.CHECK_PERIOD;
     }
@@ -113,7 +121,7 @@ final class CopyChecker {
     Comparison comparison = comparisonOf(next);
     long startNanos = host.scheduler().clock().nanos();
     try {
-      next.replica.store().run(comparison::step);
+      next.replica.store().run(store -> work(next, store));
       // The other groups of these peers may wait long for their turns.
       refused.keySet().removeIf(each -> next.peers.containsAll(each.peers));
     } catch (Refusal refusal) {
@@ -123,38 +131,63 @@ final class CopyChecker {
       } else {
         refused.merge(next, 1, Integer::sum);
       }
-      // It may be down or behind, or still run 0.7.0.
+      // It may be down or behind.
       LOG.debug("No comparison yet: {}", refusal.detail());
       return Timing.CHECK_PERIOD.dividedBy(open.size());
     }
-    OptionalInt sounder = comparison.sounder();
-    if (sounder.isPresent() && decides(next)) {
-      Member peer = next.peers.get(sounder.getAsInt());
-      replicas.sounderPeers().put(next.replica.claim().group(), peer);
-      next.replica.store().markUnusable("its pairs or days differ from those on " + peer.name());
-    } else if (comparison.isDone() && comparison.differs()) {
+    if (comparison.isDone() && comparison.differs() && !mustGiveWay(next)) {
       // The peer may not know yet. So it is compared until it has been rebuilt.
       comparisons.put(next, comparison.again());
       return Timing.CHECK_PERIOD.dividedBy(open.size());
+    }
+    if (next.replica.awaitsComparison()) {
+      // No query needs the cores yet.
+      return Duration.ZERO;
     }
     long tookNanos = host.scheduler().clock().nanos() - startNanos;
     return Duration.ofNanos(Math.min(REST_TO_WORK * tookNanos, LONGEST_REST.toNanos()));
   }
 
-  /// An absent holder's vote is waited for until it counts as dead, and throughout a roll.
-  private boolean decides(Pairing pairing) {
-    List<Member> missing =
-        pairingOf(pairing.replica).peers.stream().filter(not(pairing.peers::contains)).toList();
-    return missing.isEmpty() || (missing.stream().allMatch(absent::isDead) && hasRolled());
+  private void work(Pairing pairing, Store store) throws IOException {
+    Comparison comparison = comparisonOf(pairing);
+    if (!comparison.isDone()) {
+      comparison.step(store);
+    } else if (!comparison.dispute().isDone()) {
+      comparison.dispute().step(store.applied(), range -> range.digestIn(store));
+    } else {
+      giveWay(pairing, comparison, store.applied());
+    }
   }
 
-  private boolean hasRolled() {
-    Deadline deadline = host.scheduler().after(Timing.BRIEF_TIMEOUT);
-    try {
-      return new Administration(node.manifest()).status(deadline).oldNodes().isEmpty();
-    } catch (Refusal _) {
-      return false;
+  private void giveWay(Pairing pairing, Comparison comparison, long snapshot) throws IOException {
+    int group = pairing.replica.claim().group();
+    List<Integer> doubted = comparison.dispute().segments();
+    if (!doubted.isEmpty()) {
+      List<Member> gateways = node.manifest().layout().ring(Role.GATEWAY);
+      doubts.add(
+          group, new DoubtedSegments.Note(snapshot, NameLookup.ask(host, gateways, doubted)));
     }
+    Member peer = pairing.peers.get(comparison.sounder().orElseThrow());
+    replicas.sounderPeers().put(group, peer);
+    pairing.replica.store().markUnusable("its pairs or days differ from those on " + peer.name());
+  }
+
+  private boolean mustGiveWay(Pairing pairing) {
+    return comparisonOf(pairing).sounder().isPresent() && decides(pairing);
+  }
+
+  private boolean agrees(Pairing pairing) {
+    Comparison comparison = comparisonOf(pairing);
+    return (pairing.peers.isEmpty() || (comparison.isDone() && !comparison.differs()))
+        && decides(pairing);
+  }
+
+  /// An absent holder's vote is waited for until it counts as dead. A replica that has not answered
+  /// yet waits until that holder is back or replaced, since it may have the only sound copy.
+  private boolean decides(Pairing pairing) {
+    return pairingOf(pairing.replica).peers.stream()
+        .filter(not(pairing.peers::contains))
+        .allMatch(peer -> absent.isDead(peer) && !pairing.replica.awaitsComparison());
   }
 
   private boolean isStalled(Pairing pairing) {

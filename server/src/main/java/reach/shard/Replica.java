@@ -60,6 +60,7 @@ final class Replica {
   private final AtomicLong writes = new AtomicLong();
   private volatile Settled settled;
   private volatile boolean mayDiffer;
+  private volatile boolean awaitsComparison;
   private volatile long applied;
   private volatile long flushed;
   private volatile long diskBytes;
@@ -68,7 +69,8 @@ final class Replica {
   private volatile Deadline nextFlush;
   private Deadline nextPoll;
 
-  private Replica(ShardContext node, int group, Store opened) {
+  private Replica(ShardContext node, int group, Store opened, boolean awaitsComparison) {
+    this.awaitsComparison = awaitsComparison;
     this.node = node;
     this.group = group;
     scheduler = node.host().scheduler();
@@ -76,7 +78,7 @@ final class Replica {
     store = new GuardedStore(opened, shards);
     retention = new MinimumRetention(scheduler.clock()::nanos);
     scrubs = new ScrubSchedule(scheduler, store, node.diskHealth());
-    mayDiffer = opened.hasDays();
+    mayDiffer = awaitsComparison || opened.hasDays();
     applied = opened.applied();
     flushed = opened.flushed();
     diskBytes = opened.diskBytes();
@@ -89,8 +91,8 @@ final class Replica {
     nextFlush = scheduler.after(FLUSH_AFTER);
   }
 
-  static Replica start(ShardContext node, int group, Store opened) {
-    var replica = new Replica(node, group, opened);
+  static Replica start(ShardContext node, int group, Store opened, boolean awaitsComparison) {
+    var replica = new Replica(node, group, opened, awaitsComparison);
     replica.store.onRetired(replica.follower::stop);
     replica.store.onRetired(replica.flusher::stop);
     replica.store.onRetired(replica.advanced::fire);
@@ -113,6 +115,16 @@ final class Replica {
   /// Whether it or another copy was opened with days.
   boolean mayDiffer() {
     return mayDiffer;
+  }
+
+  /// Whether it may have been harmed by 0.7.0, and must not answer until it [agrees][CopyChecker]
+  /// with the other copies.
+  boolean awaitsComparison() {
+    return awaitsComparison;
+  }
+
+  void noteAgreement() {
+    awaitsComparison = false;
   }
 
   void noteDaysElsewhere() {

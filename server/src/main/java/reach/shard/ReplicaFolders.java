@@ -10,10 +10,13 @@ import java.util.regex.Pattern;
 import reach.runtime.Disk;
 
 /// The folders under `shards`. A replica's is `<group>-<serial>`, and the highest serial counts. A
-/// new one is filled as `incoming`, which is never read after a restart.
+/// new one is filled as `incoming`, which is never read after a restart. A replica that has a
+/// [note][DoubtedSegments] is renamed to `kept-<group>-<serial>` where it would be deleted.
 public final class ReplicaFolders {
   private static final String ROOT = "shards";
   private static final Pattern NAME = Pattern.compile("(\\d{1,5})-(\\d{1,9})");
+  private static final String KEPT = "kept-";
+  private static final String NOTE = ".json";
 
   private final Disk disk;
   private final Path data;
@@ -76,7 +79,37 @@ public final class ReplicaFolders {
   private boolean isOwn(String name, int groups) {
     var parts = NAME.matcher(name);
     return (parts.matches() && Integer.parseInt(parts.group(1)) < groups)
+        || isKept(name)
         || List.of(staging(), restoring()).contains(root.resolve(name));
+  }
+
+  private static boolean isKept(String name) {
+    return name.startsWith(KEPT) && NAME.matcher(name.substring(KEPT.length())).matches();
+  }
+
+  Path root() {
+    return root;
+  }
+
+  /// The file for a note on the group's current folder.
+  Path noteOf(int group) throws IOException {
+    return root.resolve(KEPT + group + "-" + serials().getOrDefault(group, 0) + NOTE);
+  }
+
+  List<Path> notes() throws IOException {
+    return disk.list(root).stream()
+        .filter(name -> name.startsWith(KEPT) && name.endsWith(NOTE))
+        .map(root::resolve)
+        .toList();
+  }
+
+  void deleteKeptWithoutNote() throws IOException {
+    List<String> names = disk.list(root);
+    for (String name : names) {
+      if (isKept(name) && !names.contains(name + NOTE)) {
+        disk.delete(root.resolve(name));
+      }
+    }
   }
 
   /// An empty folder to fill and then [#install].
@@ -107,11 +140,18 @@ public final class ReplicaFolders {
 
   /// Deletes a group's folders, except one to keep.
   void delete(int group, Optional<Path> keep) throws IOException {
-    for (String name : disk.list(root)) {
+    List<String> names = disk.list(root);
+    for (String name : names) {
       Path folder = root.resolve(name);
-      if (name.startsWith(group + "-")
-          && NAME.matcher(name).matches()
-          && !keep.equals(Optional.of(folder))) {
+      if (!name.startsWith(group + "-")
+          || !NAME.matcher(name).matches()
+          || keep.equals(Optional.of(folder))) {
+        continue;
+      }
+      if (names.contains(KEPT + name + NOTE) && !names.contains(KEPT + name)) {
+        disk.rename(folder, root.resolve(KEPT + name));
+        disk.sync(root);
+      } else {
         // Moved aside first, so that a crash cannot leave a part that looks like a replica.
         clearStage();
         disk.rename(folder, staging());

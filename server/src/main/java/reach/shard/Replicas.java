@@ -68,6 +68,18 @@ final class Replicas {
     return find(group).orElseThrow(() -> absent(group));
   }
 
+  /// The same, for a caller that uses what it holds.
+  Replica requireSound(int group) {
+    Replica replica = require(group);
+    if (replica.awaitsComparison()) {
+      throw new Refusal(
+          Reason.UNAVAILABLE,
+          "%s is comparing its replica of %s with the other copies, all of which must be up"
+              .formatted(host.name(), host.config().sharding().describe(group)));
+    }
+    return replica;
+  }
+
   private Refusal absent(int group) {
     String cause = conversions.state().description().map(what -> ", as it is " + what).orElse("");
     return new Refusal(

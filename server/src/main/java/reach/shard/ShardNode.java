@@ -57,6 +57,7 @@ public final class ShardNode implements AutoCloseable {
   private final ReplicaSource source;
   private final AbandonedLoads abandonedLoads;
   private final CopyChecker copies;
+  private final DoubtReporter doubtReporter;
   private final QueryLanes lanes;
   private final QueryLoad queries;
   private final StepServer stream;
@@ -88,7 +89,10 @@ public final class ShardNode implements AutoCloseable {
         new ShardContext(
             host, manifest, log, diskHealth, lanes, queries, compactionDue, replicas::exhaustHeap);
     manager = new ReplicaManager(context, boot, replicas, opener);
-    copies = new CopyChecker(context, replicas);
+    var doubts =
+        new DoubtedSegments(host.disk(), new ReplicaFolders(host.disk(), host.config().data()));
+    copies = new CopyChecker(context, replicas, doubts);
+    doubtReporter = new DoubtReporter(host, manifest, doubts);
     abandonedLoads = new AbandonedLoads(context, replicas);
   }
 
@@ -101,6 +105,7 @@ public final class ShardNode implements AutoCloseable {
         new Loop(host.scheduler(), "scrub"), new Scrubber(host.scheduler(), node::scrubs)::turn);
     node.run(new Loop(host.scheduler(), "leases"), node::freeRoom);
     node.run(new Loop(host.scheduler(), "compare-copies"), node.copies::step);
+    node.run(new Loop(host.scheduler(), "report-doubts"), node.doubtReporter::step);
     node.copies.serve();
     host.transport().serve(GroupTotals.METHOD, node::totals);
     node.source.serve();
@@ -156,7 +161,7 @@ public final class ShardNode implements AutoCloseable {
     GroupCall call = GroupCall.read(message);
     int group = call.group();
     require(group >= 0 && group < host.config().sharding().groups(), "no such group");
-    Replica replica = replicas.require(group);
+    Replica replica = replicas.requireSound(group);
     boolean background = call.background();
     long start = host.scheduler().clock().nanos();
     return replica
@@ -175,14 +180,14 @@ public final class ShardNode implements AutoCloseable {
   private byte[] query(byte[] message, Deadline deadline) throws IOException {
     GroupCall call = GroupCall.read(message);
     // The replica may have been replaced while the query was queued.
-    Replica replica = replicas.require(call.group());
+    Replica replica = replicas.requireSound(call.group());
     replica.requireApplied(replica.store().snapshotOf(call.request()));
     return replica.store().use(store -> store.answer(call.request(), deadline));
   }
 
   private byte[] totals(byte[] message, Deadline deadline) throws IOException {
     var asked = Versioned.read(message, GroupTotals.Request.class);
-    GuardedStore guarded = replicas.require(asked.group()).at(asked.snapshot(), deadline);
+    GuardedStore guarded = replicas.requireSound(asked.group()).at(asked.snapshot(), deadline);
     return guarded.use(
         store -> {
           try (SnapshotReader reader = store.read(asked.snapshot())) {
@@ -203,7 +208,7 @@ public final class ShardNode implements AutoCloseable {
   /// Flushes a replica past a snapshot, and links its files until the checkpoint is closed.
   public Pinned pin(int group, long snapshot, Deadline deadline) throws IOException {
     return replicas
-        .require(group)
+        .requireSound(group)
         .at(snapshot, deadline)
         .use(
             store -> {

@@ -17,12 +17,12 @@ import reach.stream.LocalReplicas;
 record StreamedReplicas(Replicas replicas, Watermark newest) implements LocalReplicas {
   @Override
   public boolean has(int group) {
-    return replicas.find(group).isPresent();
+    return replicas.find(group).filter(replica -> !replica.awaitsComparison()).isPresent();
   }
 
   @Override
   public List<Step> steps(int group, long after, int maxBytes) throws IOException {
-    return replicas.require(group).store().use(store -> steps(store, after, maxBytes));
+    return replicas.requireSound(group).store().use(store -> steps(store, after, maxBytes));
   }
 
   private static List<Step> steps(Store store, long after, int maxBytes) {
@@ -36,7 +36,7 @@ record StreamedReplicas(Replicas replicas, Watermark newest) implements LocalRep
 
   @Override
   public CompletableFuture<?> nextChange(int group) {
-    return replicas.require(group).nextChange();
+    return replicas.requireSound(group).nextChange();
   }
 
   @Override

@@ -20,12 +20,14 @@ import org.junit.jupiter.api.Test;
 import reach.base.Deadline;
 import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Shape;
+import reach.manifest.ClusterStatus;
 import reach.manifest.Token;
 import reach.manifest.client.Administration;
+import reach.runtime.Versioned;
 import tools.jackson.databind.JsonNode;
 
 /// Tokens with prefixes, at the gateway. `TeamsIT` has what the solver answers them.
-class TeamTokensTest extends WithGateway {
+class TeamTokensTest extends WithStores {
   private static final String PAIRS = "segment,household\n";
 
   /// Their answers have nothing of any one segment.
@@ -172,6 +174,19 @@ class TeamTokensTest extends WithGateway {
         .doesNotContain("zenith");
     problem(call("GET /v1/loads/" + load, token, ""), 403);
     json(call("DELETE /v1/loads/" + load, token, ""), 200);
+  }
+
+  @Test
+  void aTeamIsNotToldOfDoubtedSegments() {
+    List<String> warnings = List.of(ClusterStatus.DOUBTED + ": zenith/1", "A disk is full.");
+    var status =
+        new ClusterStatus(true, "n0", 0, 0, 0, 0, 0, 0, List.of(), List.of(), null, warnings, 8);
+    server.transport.serve(ClusterStatus.METHOD, (_, _) -> Versioned.write(status));
+
+    assertThat(server.get("/v1/status").body()).contains("zenith/1");
+    assertThat(call("GET /v1/status", team("planner"), "").body())
+        .contains("A disk is full.")
+        .doesNotContain("zenith");
   }
 
   @Test

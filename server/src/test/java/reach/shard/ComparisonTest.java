@@ -15,8 +15,6 @@ import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import org.roaringbitmap.RoaringBitmap;
 import reach.change.Change;
 import reach.change.Days;
@@ -300,44 +298,66 @@ class ComparisonTest {
     };
   }
 
+  /// The sound copy looks just like one whose pairs a sweep has dated anew.
   @Test
-  void twoCopiesThatLostTheRenewalsOfSeveralDaysDoNotOutvoteASoundOne() throws IOException {
-    assertRenewalsOutlastAMajority(2);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the sound copy looks just like one whose pairs a sweep has dated anew",
-      withExceptions = AssertionFailedError.class)
-  void twoCopiesThatLostTheRenewalsOfOneDayDoNotOutvoteASoundOne() throws IOException {
-    assertRenewalsOutlastAMajority(1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the sound copy looks just like one whose pairs expired early after a mend",
-      withExceptions = AssertionFailedError.class)
-  void twoCopiesWithOverduePairsDoNotOutvoteOneThatHasExpiredThemAll() throws IOException {
-    try (Store sound = swept("sound", 10, false);
-        Store harmed = swept("harmed", 10, true)) {
-      assertThat(givesWay(sound, harmed, harmed)).isFalse();
+  void aCopyWithTheRenewalsOfOneDayThatIsOutvotedNamesTheirSegment() throws IOException {
+    try (Store sound = filled("sound");
+        Store harmed = filled("harmed")) {
+      renew(sound, "h0", DAY + 20);
+      apply(harmed);
+      assertThat(doubtedBy(sound, asking(harmed), asking(harmed))).containsExactly(SEGMENTS[0]);
     }
   }
 
+  /// The sound copy looks just like one whose pairs expired early after a mend.
   @Test
-  @ExpectedToFail(
-      value = "the harmed copy looks just like a sound one beside two with an overdue pair",
-      withExceptions = AssertionFailedError.class)
-  void manyHiddenDaysDoNotLetACopyThatLacksAFewPairsOfOneDayWin() throws IOException {
+  void aCopyThatTwoWithOverduePairsOutvoteNamesTheirSegment() throws IOException {
+    try (Store sound = swept("sound", 10, false);
+        Store harmed = swept("harmed", 10, true)) {
+      assertThat(doubtedBy(sound, asking(harmed), asking(harmed)))
+          .containsExactly(REVERTED.first() + 1);
+    }
+  }
+
+  /// The harmed copy looks just like a sound one beside two with an overdue pair.
+  @Test
+  void aCopyThatLosesForItsHiddenDaysNamesOnlyTheSegmentThatDiffersOtherwise() throws IOException {
     try (Store whole = reverted("whole");
         Store harmed = reverted("harmed")) {
       renew(whole, "expired early", DAY + 20);
       apply(harmed);
-      assertThat(sounderThan(harmed, hiding(whole), hiding(whole)).isPresent()).isTrue();
+      assertThat(sounderThan(harmed, hiding(whole), hiding(whole))).isEmpty();
+
+      var everything = new Comparison.Range(0, 0, 0, Integer.MAX_VALUE);
+      assertThat(settle(new Dispute(asking(harmed), List.of(everything)), whole, hiding(whole)))
+          .containsExactly(SEGMENTS[0]);
     }
   }
 
-  /// Why the three above fail: with the harm on the other side, the copies give the same digests.
+  @Test
+  void aCopyThatIsShownToBeHarmedNamesNoSegment() throws IOException {
+    try (Store sound = reverted("sound");
+        Store harmed = reverted("harmed")) {
+      apply(sound);
+      apply(harmed, new Change.Redate(DAY + 5, REVERTED));
+      assertThat(doubtedBy(harmed, asking(harmed), asking(sound))).isEmpty();
+    }
+  }
+
+  private static List<Integer> doubtedBy(Store own, Peer one, Peer another) throws IOException {
+    var comparison = new Comparison(0, 50_000, List.of(one, another));
+    finish(comparison, own);
+    return settle(comparison.dispute(), own, asking(own));
+  }
+
+  private static List<Integer> settle(Dispute dispute, Store own, Peer reading) throws IOException {
+    while (!dispute.isDone()) {
+      dispute.step(own.applied(), reading::apply);
+    }
+    return dispute.segments();
+  }
+
+  /// With the harm on the other side, the copies give the same digests.
   @Test
   void aRenewedCopyAndOneThatWasDatedAnewGiveTheSameDigests() throws IOException {
     try (Store renewed = filled("renewed");
@@ -354,10 +374,11 @@ class ComparisonTest {
     }
   }
 
-  private void assertRenewalsOutlastAMajority(int days) throws IOException {
+  @Test
+  void twoCopiesThatLostTheRenewalsOfSeveralDaysDoNotOutvoteASoundOne() throws IOException {
     try (Store sound = filled("sound");
         Store harmed = filled("harmed")) {
-      for (int day = 0; day < days; day++) {
+      for (int day = 0; day < 2; day++) {
         renew(sound, "h" + 4 * day, DAY + 20 + day);
         apply(harmed);
       }

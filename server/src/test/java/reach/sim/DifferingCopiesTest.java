@@ -88,48 +88,7 @@ class DifferingCopiesTest {
         });
   }
 
-  @Test
-  void statusWaitsForAReplicaThatIsTooFarBehindToCompare() {
-    play(
-        new Shape(6, 3, 3, 3, 1, 1, 6),
-        cluster -> {
-          refuseDigests(cluster, Reason.SNAPSHOT_EXPIRED);
-          SimNode harmed = cluster.holders(0).get(1);
-          harmed.kill();
-          harmed.undatedPairs = 1;
-          harmed.start();
-          cluster.passSeconds(15);
-          assertThat(cluster.status().healthy()).isFalse();
-
-          int offers = offersIn(cluster);
-          cluster.network.forgery = (_, _) -> null;
-          cluster.awaitHealthy();
-          assertThat(offersIn(cluster)).isGreaterThan(offers);
-        });
-  }
-
-  @Test
-  void statusWaitsForEveryGroupOncePeersAnswerAgain() {
-    play(
-        new Shape(6, 3, 3, 3, 1, 8, 6),
-        cluster -> {
-          refuseDigests(cluster, Reason.UNAVAILABLE);
-          SimNode holder = cluster.holders(0).getFirst();
-          holder.kill();
-          holder.dated = true;
-          holder.start();
-          cluster.passSeconds(20);
-          assertThat(cluster.status().healthy()).isTrue();
-
-          cluster.network.forgery = (_, _) -> null;
-          cluster.network.slowness.put("shard.digest", Duration.ofMillis(300));
-          cluster.passSeconds(8);
-          assertThat(cluster.status().healthy()).isFalse();
-          cluster.network.slowness.clear();
-        });
-  }
-
-  private static void refuseDigests(Cluster cluster, Reason reason) {
+  static void refuseDigests(Cluster cluster, Reason reason) {
     cluster.network.forgery =
         (method, _) -> {
           if (method.equals("shard.digest")) {
@@ -139,7 +98,7 @@ class DifferingCopiesTest {
         };
   }
 
-  private static int offersIn(Cluster cluster) {
+  static int offersIn(Cluster cluster) {
     return cluster.holders(0).stream().mapToInt(holder -> holder.offers).sum();
   }
 

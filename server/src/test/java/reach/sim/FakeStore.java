@@ -35,6 +35,8 @@ import reach.wire.WireWriter;
 /// Each file holds a range of slices and is named `first-last`, by their places. A flush adds one,
 /// and a compaction replaces them all. A slot is written only if it is not the one after the last.
 class FakeStore implements Store {
+  static final int OVERDUE_SEGMENT = 70_000;
+
   /// In steps, every group has one household in this segment while the batches are odd in number,
   /// and otherwise none. Batch `n` gives segment `n + 1` as many households as 2 to the power of
   /// the group, so a sum shows which groups are in it.
@@ -61,6 +63,9 @@ class FakeStore implements Store {
 
   /// The pairs that it claims to have kept past their day.
   long undatedPairs;
+
+  /// Pairs of [#OVERDUE_SEGMENT] that other copies lack.
+  long overduePairs;
 
   boolean compares = true;
   boolean dated;
@@ -284,6 +289,9 @@ class FakeStore implements Store {
   public DayDigest digest(long snapshot, int first, int last) {
     if (!givesDigests.getAsBoolean()) {
       throw new Refusal(Reason.UNAVAILABLE, "it gives no digest");
+    }
+    if (overduePairs > 0 && first <= OVERDUE_SEGMENT && OVERDUE_SEGMENT <= last) {
+      return new DayDigest(Map.of(20_000, overduePairs), Map.of(), 0, -overduePairs);
     }
     return new DayDigest(Map.of(), Map.of(), undatedPairs, undatedPairs);
   }

@@ -19,6 +19,7 @@ import reach.control.OtherRoles;
 import reach.log.BlockWriter;
 import reach.manifest.client.ManifestClient;
 import reach.manifest.machine.ManifestMachine;
+import reach.names.NameLookup;
 import reach.node.StorageRoles;
 import reach.runtime.Host;
 import reach.shard.ReplicaFolders;
@@ -49,6 +50,9 @@ final class SimNode {
   /// The pairs that the next store to be opened claims to have kept past their day.
   long undatedPairs;
 
+  /// Those that every store which it opens has in one segment.
+  long overduePairs;
+
   boolean compares = true;
 
   /// Whether every replica that it opens has days.
@@ -57,7 +61,6 @@ final class SimNode {
   /// How often its stores have offered their files for a copy.
   int offers;
 
-  /// Release 0.7.0 gives none.
   boolean givesDigests = true;
 
   /// The loads that its stores claim to have, until they forgo them.
@@ -153,6 +156,7 @@ final class SimNode {
                   store.givesDigests = () -> givesDigests;
                   store.pinning = () -> offers++;
                   store.undatedPairs = undatedPairs;
+                  store.overduePairs = overduePairs;
                   store.compares = compares;
                   store.dated = dated;
                   undatedPairs = 0;
@@ -183,6 +187,7 @@ final class SimNode {
       Controller.start(host, manifest, machine, () -> world.nanos() < leadsUntilNanos, List::of);
     }
     if (member.has(Role.GATEWAY)) {
+      NameLookup.serve(host, segment -> "segment " + segment);
       writer = new BlockWriter(host, manifest);
       solver = new SimSolver(cluster, this);
       cluster.clients.startOn(this);

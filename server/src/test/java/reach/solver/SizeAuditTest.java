@@ -4,13 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import reach.cluster.Member;
 import reach.cluster.Role;
-import reach.wire.FormatLevel;
 
 class SizeAuditTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -23,7 +19,7 @@ class SizeAuditTest {
       cluster.growTo(3);
       assertThat(cluster.newestAt(0, PATIENCE)).isEqualTo(cluster.trueSizes());
       StandingSizes sizes = cluster.sizes.getFirst();
-      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes, () -> false);
+      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes);
       int counts = cluster.counts.get();
       audit.run();
       sizes.read(
@@ -48,22 +44,17 @@ class SizeAuditTest {
   }
 
   @Test
-  void noQueryGetsWrongSizesOnceTheGatewayIsHealthyOrKnowsOfThem() {
+  void sizesThatWereWrongAreInDoubtUntilAnAuditPasses() {
     try (var cluster = new GrowingCluster(1, 0)) {
       StandingSizes sizes = withWrongSizes(cluster);
-      var hasOldNodes = new AtomicBoolean(true);
-      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes, hasOldNodes::get);
+      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes);
       cluster.surplusOfOneReplica = 7;
       audit.run();
-      assertThat(audit.isInDoubt()).as("during the roll").isFalse();
+      assertThat(audit.sawReplicasDiffer()).isTrue();
 
-      hasOldNodes.set(false);
-      audit.run();
       cluster.surplusOfOneReplica = 0;
-      FormatLevel.learn(FormatLevel.SECOND);
-      assertThat(audit.isInDoubt()).as("just after healing").isTrue();
-
       audit.run();
+      assertThat(audit.isInDoubt()).as("just after the count").isTrue();
       assertThat(cluster.newestAt(0, PATIENCE)).isEqualTo(cluster.trueSizes());
       audit.run();
       assertThat(audit.isInDoubt()).isFalse();
@@ -76,7 +67,7 @@ class SizeAuditTest {
       cluster.growTo(3);
       cluster.newestAt(0, PATIENCE);
       StandingSizes sizes = cluster.sizes.getFirst();
-      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes, () -> false);
+      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes);
       int counts = cluster.counts.get();
       cluster.withoutTotals.add(cluster.shardNodes().getFirst());
       audit.run();
@@ -85,23 +76,17 @@ class SizeAuditTest {
       cluster.surplusOfOneReplica = 7;
       cluster.withoutTotals.clear();
       audit.run();
-      assertThat(audit.isInDoubt()).as("once it is back, and differs").isTrue();
+      assertThat(audit.sawReplicasDiffer()).as("once it is back, and differs").isTrue();
       assertThat(cluster.counts).hasValue(counts);
     }
   }
 
   @Test
-  void wrongSizesWaitForANodeOnTheOlderReleaseButNotForOneThatIsDown() {
+  void wrongSizesDoNotWaitForANodeThatIsDown() {
     try (var cluster = new GrowingCluster(1, 0)) {
       StandingSizes sizes = withWrongSizes(cluster);
-      var hasOldNodes = new AtomicBoolean(true);
-      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes, hasOldNodes::get);
-      int counts = cluster.counts.get();
+      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes);
       cluster.withoutTotals.add(cluster.shardNodes().getFirst());
-      audit.run();
-      assertThat(cluster.counts).hasValue(counts);
-
-      hasOldNodes.set(false);
       audit.run();
       assertThat(cluster.newestAt(0, PATIENCE)).isEqualTo(cluster.trueSizes());
     }
@@ -111,7 +96,7 @@ class SizeAuditTest {
   void sizesThatAreKnownToBeWrongServeNobodyUntilACountSucceeds() {
     try (var cluster = new GrowingCluster(1, 0)) {
       StandingSizes sizes = withWrongSizes(cluster);
-      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes, () -> false);
+      var audit = new SizeAudit(cluster.routesOf(AUDITOR), sizes);
       cluster.sumsHaveExpired = true;
       audit.run();
       assertThat(sizes.isUsable()).isFalse();
@@ -122,17 +107,6 @@ class SizeAuditTest {
       assertThat(cluster.newestAt(0, PATIENCE)).isEqualTo(cluster.trueSizes());
       assertThat(sizes.isUsable()).isTrue();
       assertThat(sizes.hasForPeer(0)).isTrue();
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a gateway goes on with its table until an audit finds it wrong",
-      withExceptions = AssertionFailedError.class)
-  void noQueryGetsWrongSizesOnceTheReplicasAgree() {
-    try (var cluster = new GrowingCluster(1, 0)) {
-      StandingSizes _ = withWrongSizes(cluster);
-      assertThat(cluster.newestAt(0, PATIENCE)).isEqualTo(cluster.trueSizes());
     }
   }
 

@@ -147,7 +147,7 @@ class SolverTest {
   private Solver solverOn(String host, Names names, Consumer<Deadline> syncNames) {
     Routes routes = routesOf(host, new Address(host, 1, host));
     var saved = new SavedSizes(new SystemDisk(), dir.resolve(host));
-    return new Solver(routes, names, syncNames, saved, 8, () -> false, new SimpleMeterRegistry());
+    return new Solver(routes, names, syncNames, saved, 8, new SimpleMeterRegistry());
   }
 
   private Routes routesOf(String name, Address address) {

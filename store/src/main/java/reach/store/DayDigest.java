@@ -61,7 +61,7 @@ public record DayDigest(
   }
 
   /// Whether the two are alike, but for days that the other hides.
-  private boolean hasTheVoteOf(DayDigest other) {
+  public boolean hasTheVoteOf(DayDigest other) {
     return !differsFrom(other) || (undated < other.undated && byDay.equals(other.byDay));
   }
 

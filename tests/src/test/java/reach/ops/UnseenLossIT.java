@@ -1,6 +1,5 @@
 package reach.ops;
 
-
 import org.junit.jupiter.api.Test;
 import reach.faults.TestPorts;
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -242,11 +243,14 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
     ClusterStatus status = status(deadline);
     // The catalog checks again, but cannot tell a node that is still draining from a drained one.
     ViewChanges.refuseOldNodes(status.oldNodes());
-    // From the new level on, `status` waits for no comparison of copies.
     for (ClusterStatus.Node node : status.nodes()) {
       if (node.converting() != null) {
         throw new Refusal(Reason.UNAVAILABLE, node.name() + " is still " + node.converting());
       }
+    }
+    // Only the leader knows when the copies of an earlier level have all been compared.
+    if (Objects.requireNonNullElse(status.level(), 0) < FormatLevel.OLDEST) {
+      throw new Refusal(Reason.UNAVAILABLE, "not every replica has been opened on this release");
     }
     submitAndMark(new Command.RaiseLevel(status.newestLevel()), deadline);
     LOG.info("The cluster is at format level {}", status.newestLevel());

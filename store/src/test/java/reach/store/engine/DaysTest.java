@@ -140,7 +140,8 @@ class DaysTest {
     var segment = RoaringBitmap.bitmapOf(0);
     try (LsmStore store = Stores.open(dir, SMALL, 1)) {
       store.apply(List.of(households(0, 10, Days.NONE), households(0, 5, DAY - 20)));
-      store.apply(List.of(SliceFormat.write(new Change.Expire(DAY, 3, segment, /* recovers= */ false))));
+      store.apply(
+          List.of(SliceFormat.write(new Change.Expire(DAY, 3, segment, /* recovers= */ false))));
 
       assertThat(DatedHistory.daysIn(store, 3, 0).values()).hasSize(10).containsOnly(DAY);
     }
