@@ -171,7 +171,10 @@ class Reach:
             query.update(after=page.get("next"), snapshot=page["snapshot"], cluster=page["cluster"])
 
     def plan(self, **question):
-        """Takes the fields of a plan, such as budget=5000 and impressions=10. With prove=True, give it a long timeout_ms."""
+        """Takes the fields of a plan, such as budget=5000 and impressions=10. With prove=True, give it a long timeout_ms.
+
+        `candidates` and `exclude` are each a selection or a list of them, such as [{"words": "health"}, {"prefixes": ["zenith/"]}].
+        """
         return self.ask("/v1/plans", question)
 
     def count(self, segments, **question):

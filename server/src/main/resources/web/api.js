@@ -84,6 +84,9 @@ export async function matchedAmong(texts) {
   return new Set(prefixes.filter((prefix) => !unmatched.has(prefix)));
 }
 
+/** {snapshot} */
+export const newest = (signal) => call("v1/snapshot", undefined, signal);
+
 export const search = (prefix, limit, words = "") => call(`v1/segments?${new URLSearchParams({ prefix, limit, words })}`);
 
 /** Whether the gateway turns a token away from planning. It checks the token before it refuses an empty plan. */

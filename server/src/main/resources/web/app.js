@@ -4,8 +4,9 @@ import { amountIn, checkAmount, fillAmount } from "./amounts.js";
 import * as api from "./api.js";
 import { Picker } from "./picker.js";
 import { downloadPlan, savePlan, showPlan, showUnmatched, unpricedNote } from "./plan.js";
-import { fromLink, fromRequest, mayHold, pricingOf, SUMS, toLink, toRequest, wasNarrowed, withLabels } from "./question.js";
-import { overlap, readPlan, replay, showOverlap } from "./saved.js";
+import { fromLink, fromRequest, pricingOf, SUMS, toLink, toRequest, withLabels } from "./question.js";
+import { lostNote, overlap, readPlan, replay, showOverlap } from "./saved.js";
+import { mayHold, wasNarrowed } from "./selections.js";
 import { announce, byId, columnsHint, count, fill, fillList, printable, quoted } from "./text.js";
 
 /** Browsers take longer addresses, but mail and chat programs cut them. */
@@ -13,6 +14,8 @@ const LONGEST_LINK = 100_000;
 /** Every browser keeps this many characters with an entry of its history. */
 const LONGEST_VIEW = 500_000;
 const OVERLONG_CHARACTERS_SHOWN = 60;
+/** As in the style sheet, where the answer goes below the form. */
+const ONE_COLUMN = matchMedia("(max-width: 860px)");
 const WELCOME = [byId("blank-title").textContent, byId("blank-detail").textContent];
 
 const pickers = [...document.querySelectorAll("[data-field]")].map((root) => new Picker(root, noteEdit));
@@ -65,8 +68,9 @@ function keepView(address) {
 
 const mayDropForm = (address, action) => !isUnsaved(address) || confirm(`${action} The question in the form will be lost.`);
 
-/** On a phone the answer is below the form. A message is brought in whole, and a plan by its title. */
+/** Below the form, the answer takes the whole screen. Beside it, a message is brought in whole, and a plan by its title. */
 function reveal() {
+  if (ONE_COLUMN.matches) return byId("answer").scrollIntoView({ block: "start" });
   const panel = byId("answer").querySelector(":scope > div:not([hidden])");
   (panel.id === "plan" ? byId("plan-title") : panel).scrollIntoView({ block: "nearest" });
 }
@@ -74,7 +78,7 @@ function reveal() {
 function showOnly(panel) {
   answered = null;
   noteEdit();
-  for (const id of ["problem", "narrowed", "unmatched", "blank", "plan"]) byId(id).hidden = id !== panel;
+  for (const id of ["problem", "narrowed", "cut", "unmatched", "blank", "plan"]) byId(id).hidden = id !== panel;
 }
 
 function showBlank(title, detail) {
@@ -141,7 +145,7 @@ function describe(problem, retry) {
   }
   if (problem.status === 400 || problem.status === 413) {
     const labels = Object.fromEntries(pickers.map(({ field, label }) => [field, label]));
-    const detail = withLabels(problem.message, { ...labels, k: byId("k").labels[0].textContent }, readForm().lists);
+    const detail = withLabels(problem.message, { ...labels, k: byId("k").labels[0].textContent }, readForm().lists).replace(/ selections$/, "$&. Each set of words is one, and all the prefixes are another.");
     const overlong = pickers.flatMap((picker) => picker.entries).filter(({ text }) => !api.fits(text));
     const listed = overlong.map(({ text }) => `${[...text].slice(0, OVERLONG_CHARACTERS_SHOWN).join("")}…`);
     const remove = () => {
@@ -204,9 +208,13 @@ function showAnswer(question, answer, isPinned) {
   // Reloading asks the same of the newest data, unless the plan came from a shared link.
   const address = question.lists ? toLink(isPinned ? question : { k: question.k, lists: question.lists, pricing: question.pricing }) : location.href;
   keepView(address.length <= LONGEST_LINK ? address : location.pathname);
-  const isNarrowed = isPinned && wasNarrowed(question, answer);
+  const isNarrowed = isPinned && wasNarrowed(toRequest({ ...question, scoped: undefined }).candidates, answer.question.candidates);
+  // The token may have changed since the plan that this one counts or proves.
+  const isCut = Boolean(question.scoped) && !question.saved && wasNarrowed(question.scoped.candidates, answer.question.candidates);
   if (answer.isForbidden) {
     showBlank("Your token may not use the saved plan’s picks", "Ask your operator for a token that may, or run the plan to pick among your own segments.");
+  } else if (answer.hasNoTarget) {
+    showBlank("No household is in the saved plan’s target now", `${lostNote(answer.lost)} Change “Whom to reach”, and run the plan.`);
   } else if (question.saved && answer.segments.length === 0) {
     showBlank("No pick of the saved plan has a household now", "Run the plan to pick anew.");
   } else if (answer.comparison.target_households === 0) {
@@ -220,9 +228,10 @@ function showAnswer(question, answer, isPinned) {
     byId("link-box").hidden = byId("overlap").hidden = true;
     showPlan(answer, question, isNarrowed ? "The link’s, with a smaller pool" : isPinned ? "Pinned by the link" : "The newest when it ran");
     document.querySelector(".picks").scrollTop = 0;
-    announce(`${count(answer.segments.length, "segment")} reach ${count(answer.reach, "household")}`);
+    announce(`${count(answer.segments.length, "segment")} reach ${answer.exact ? "" : "about "}${count(answer.reach, "household")}`);
   }
   byId("narrowed").hidden = !isNarrowed;
+  byId("cut").hidden = !isCut;
   showUnmatched(answer.unmatched ?? []);
 }
 
@@ -279,12 +288,12 @@ function runForm() {
 
 function countExactly() {
   const { question, answer, isPinned, compared } = shown;
-  if (!answer.exact) run(() => ({ ...question, exact: true }), { isPinned, compared, keepsPlan: true });
+  if (!answer.exact) run(() => ({ ...question, scoped: answer.question, exact: true }), { isPinned, compared, keepsPlan: true });
 }
 
 function prove() {
-  const { question, isPinned, compared } = shown;
-  run(() => ({ ...question, prove: true }), { isPinned, compared, keepsPlan: true });
+  const { question, answer, isPinned, compared } = shown;
+  run(() => ({ ...question, scoped: answer.question, prove: true }), { isPinned, compared, keepsPlan: true });
 }
 
 function fillForm({ k, lists, pricing }) {
@@ -312,15 +321,15 @@ async function compareWith(saved) {
   setBusy(true);
   try {
     const plans = [shown.answer, saved];
-    showOverlap(plans, await overlap(plans, shown.answer.exact, signal));
+    showOverlap(plans, await overlap(plans, signal));
     shown.compared = saved;
     keepView(location.href);
     byId("problem").hidden = true;
     byId("overlap").scrollIntoView({ block: "nearest" });
     announce(byId("overlap-title").textContent);
   } catch (problem) {
-    const isItsFault = [400, 403, 413, 422].includes(problem.status);
-    if (isItsFault) showProblem({ title: `${quoted(saved.name)} cannot be compared`, detail: problem.message }, true);
+    const isLasting = [400, 403, 413, 422].includes(problem.status);
+    if (isLasting) showProblem({ title: "The two plans cannot be compared", detail: problem.message }, true);
     else if (!signal.aborted) explain(problem, () => compareWith(saved), true);
   }
   if (!signal.aborted) setBusy(false);
@@ -345,7 +354,8 @@ async function share() {
   // The answer's question has the token's prefixes, and so gives the same plan with any token that covers them.
   const { pool, exclude } = fromRequest(shown.answer.question).lists;
   // An excluded ID outside the pool changes nothing, but such a token may not name it.
-  const matters = ({ text, isPrefix, isWords }) => isPrefix || isWords || mayHold(pool, text) || shown.answer.unmatched.includes(text);
+  const mayBePicked = mayHold(shown.answer.question.candidates);
+  const matters = ({ text, isPrefix, isWords }) => isPrefix || isWords || mayBePicked(text) || shown.answer.unmatched.includes(text);
   const link = toLink({ ...shown.question, lists: { ...shown.question.lists, pool, exclude: exclude.filter(matters) } });
   const fits = link.length <= LONGEST_LINK;
   Object.assign(byId("link"), { value: fits ? link : "", hidden: !fits });

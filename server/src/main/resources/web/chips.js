@@ -9,8 +9,8 @@ const SHOWN_PER_CLICK = 500;
 /** Words narrow the prefixes among some `entries`, so their label depends on those. */
 export function labelOf({ text, isPrefix, isWords, within }, entries) {
   if (!isWords) return printable(text) + (isPrefix ? "…" : "");
-  if (within) return `Of ${within.map((prefix) => `${printable(prefix)}…`).join(", ")}, those with ${quoted(text)}`;
-  return `${entries.some((entry) => entry.isPrefix) ? "Of the prefixes, only those" : "All"} with ${quoted(text)}`;
+  if (within?.length > 0) return `Of ${within.map((prefix) => `${printable(prefix)}…`).join(", ")}, those with ${quoted(text)}`;
+  return `${!within && entries.some((entry) => entry.isPrefix) ? "Of the prefixes, only those" : "All"} with ${quoted(text)}`;
 }
 
 export class Chips {

@@ -4,14 +4,12 @@
 import { fits } from "./api.js";
 import { Chips, labelOf } from "./chips.js";
 import { interpret, pastedEntries, typedEntry } from "./entered.js";
-import { isMixed, unmix } from "./exclusions.js";
 import { suggest } from "./suggestions.js";
 import { announce, byId, count, element, printable } from "./text.js";
 
 const TYPING_PAUSE_MS = 120;
 
-/** New words take the place of the old. */
-const keyOf = ({ text, isPrefix, isWords, doubt }) => (isWords ? "words" : JSON.stringify([text, isPrefix, doubt]));
+const keyOf = ({ text, isPrefix, isWords = false, within, doubt }) => JSON.stringify([text, isPrefix, isWords, within, doubt]);
 
 export class Picker {
   /** An entry with a `doubt` may not mean what it says; see `settle`. */
@@ -87,19 +85,15 @@ export class Picker {
   async settle() {
     while (true) {
       const doubtful = this.#entries.filter((entry) => entry.doubt);
-      if (doubtful.length === 0 && !(this.#excludes && isMixed(this.#entries))) return;
-      const meanings = await (doubtful.length > 0 ? interpret(doubtful) : unmix(this.#entries));
-      this.entries = this.#entries.flatMap((entry) => meanings.get(entry) ?? entry);
+      if (doubtful.length === 0) return;
+      const meanings = await interpret(doubtful);
+      this.entries = this.#entries.map((entry) => meanings.get(entry) ?? entry);
     }
-  }
-
-  get #excludes() {
-    return this.field === "exclude";
   }
 
   /** The entries that words narrow. */
   get #narrowed() {
-    return this.#excludes ? [] : this.#entries;
+    return this.field === "pool" ? this.#entries : [];
   }
 
   markUnknown(ids) {
@@ -171,7 +165,6 @@ export class Picker {
 
   /** The count for some words is of all segments, so it does not hold beside prefixes. */
   #noteOn({ isWords, note }) {
-    if (isWords && this.#entries.some((entry) => entry.isWords)) return "replaces\nthe words";
     return isWords && this.#narrowed.some((entry) => entry.isPrefix) ? "" : note;
   }
 

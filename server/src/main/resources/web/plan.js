@@ -2,6 +2,7 @@
 
 import * as api from "./api.js";
 import { Chart } from "./chart.js";
+import { lostNote } from "./saved.js";
 import { byId, columnsHint, count, element, fill, fillList, money, number, price, printable, quoted } from "./text.js";
 
 /** How far an estimate of the largest segments' reach may be off. The answer gives no bounds for it. */
@@ -21,11 +22,12 @@ function isTooClose({ exact, reach_low: low, reach_high: high, comparison: { lar
   return !exact && low <= largest / (1 - COMPARISON_ERROR) && largest / (1 + COMPARISON_ERROR) <= high;
 }
 
-function lift(reach, largestReach) {
-  if (largestReach === 0) return `+${number(reach)}`;
+function lift(reach, largestReach, isExact) {
+  const mark = isExact ? "" : "≈";
+  if (largestReach === 0) return `${mark}+${number(reach)}`;
   const percent = (100 * (reach - largestReach)) / largestReach;
   if (Math.abs(percent) < 0.05) return "The same";
-  return `${percent > 0 ? "+" : "−"}${number(Number(Math.abs(percent).toFixed(1)))}%`;
+  return `${mark}${percent > 0 ? "+" : "−"}${number(Number(Math.abs(percent).toFixed(1)))}%`;
 }
 
 function segmentCell({ id, name }) {
@@ -97,9 +99,9 @@ function showOpened(answer, saved, isInForm) {
   const overBudget = answer.cost > budget ? ` They now cost ${answer.exact ? "" : "about "}${money(answer.cost - budget)} more than the budget of ${money(budget)}.` : "";
   fill({
     "plan-title": `${count(answer.segments.length, "segment")} from ${quoted(saved.name)}`,
-    "opened-note": `These are the saved picks, counted again.${noCost}${overBudget} ${next}${retired}`,
+    "opened-note": `These are the saved picks, counted again.${noCost}${overBudget} ${lostNote(answer.lost)} ${next}${retired}`,
     "lift-title": "Since it was saved",
-    lift: isUnclear ? "Too close to tell" : lift(answer.reach, saved.reach),
+    lift: isUnclear ? "Too close to tell" : lift(answer.reach, saved.reach, answer.exact && saved.exact),
     "lift-note": `It reached ${saved.exact ? "" : "about "}${number(saved.reach)}`,
   });
   byId("lift").classList.toggle("words", isUnclear);
@@ -115,7 +117,7 @@ function showCost(answer, { budget }) {
   fill({ "chart-title": cost === undefined ? "Reach as segments are added" : "Reach against cost", unpriced: unpricedNote(answer) });
   if (cost === undefined) return;
   const bounds = exact ? "Counted exactly" : `${money(low)} to ${money(high)}`;
-  fill({ cost: money(cost), "cost-note": budget === undefined ? bounds : `${bounds}, ${cost > budget ? "over the budget " : ""}of ${money(budget)}` });
+  fill({ cost: (exact ? "" : "≈") + money(cost), "cost-note": budget === undefined ? bounds : `${bounds}, ${cost > budget ? "over the budget " : ""}of ${money(budget)}` });
 }
 
 export function showPlan(answer, { lists, saved }, snapshotNote) {
@@ -123,26 +125,31 @@ export function showPlan(answer, { lists, saved }, snapshotNote) {
   const rows = rowsOf(answer);
   const { target_households: target, largest_reach: largestReach } = answer.comparison;
   const about = answer.exact ? "" : "about ";
+  const mark = answer.exact ? "" : "≈";
   const share = (100 * answer.reach) / Math.max(1, target);
   const hasBudget = answer.question.budget !== undefined;
   const within = hasBudget ? " within the budget" : "";
+  // Nothing is gained over a rival that could buy nothing.
+  const hasNoRival = hasBudget && largestReach === 0;
+  const verdict = hasNoRival ? "No comparison" : isTooClose(answer) ? "Too close to tell" : "";
   const why = answer.pool_exhausted ? ": the pool has no more" : hasBudget ? within : ": more would add under 0.5%";
   fill({
     "plan-title": count(rows.length, "segment") + (rows.length < k ? why : ""),
-    reach: number(answer.reach),
+    reach: mark + number(answer.reach),
     "reach-note": answer.exact ? "Counted exactly" : `${number(answer.reach_low)} to ${number(answer.reach_high)}`,
-    "share-reached": `${share.toFixed(1)}%`,
+    "share-reached": `${mark}${share.toFixed(1)}%`,
     "share-note": `of ${about}${count(target, "household")}`,
     "lift-title": hasBudget ? "Against the largest" : `Against the ${number(k)} largest`,
-    lift: isTooClose(answer) ? "Too close to tell" : lift(answer.reach, largestReach),
-    "lift-note": hasBudget && largestReach === 0 ? "They reach no one within the budget" : `They reach ${about}${number(largestReach)}`,
+    lift: verdict || lift(answer.reach, largestReach, answer.exact),
+    "lift-note": hasNoRival ? "They reach no one within the budget" : `They reach ${about}${number(largestReach)}`,
     floor: `These picks reach at least ${(100 * answer.quality_floor).toFixed(1)}% of what the best possible choice${within} would.`,
     proof: `${answer.proved ? "Proved" : "Tested, but not proved"}: they reach at least 95% as much as taking the best next ${hasBudget ? "buy" : "segment"}${within} at every step would.`,
     snapshot: answer.snapshot,
     "snapshot-note": snapshotNote,
     "band-note": answer.exact ? "" : "The band is the total’s 99.9% margin, scaled along the curve.",
   });
-  byId("lift").classList.toggle("words", isTooClose(answer));
+  byId("lift").classList.toggle("words", Boolean(verdict));
+  byId("plan").classList.toggle("unrivalled", hasNoRival);
   byId("exact").setAttribute("aria-disabled", answer.exact);
   byId("prove").hidden = answer.proved || hasBudget;
   showCost(answer, (saved ?? answer).question);
@@ -150,12 +157,12 @@ export function showPlan(answer, { lists, saved }, snapshotNote) {
   const largestGain = Math.max(1, ...rows.map((row) => row.gain));
   const isPriced = rows.some((row) => row.cpm !== undefined);
   byId("cpm-heading").hidden = !isPriced;
-  byId("picks").replaceChildren(...rows.map((row) => tableRow(row, largestGain, answer.exact ? "" : "≈", isPriced)));
+  byId("picks").replaceChildren(...rows.map((row) => tableRow(row, largestGain, mark, isPriced)));
   byId("plan").classList.toggle("opened", Boolean(saved));
   byId("opened").hidden = !saved;
   if (saved) showOpened(answer, saved, Boolean(lists));
   chart ??= new Chart(byId("chart"));
-  chart.show(answer, rows, saved ? null : largestReach);
+  chart.show(answer, rows, saved || hasNoRival ? null : largestReach);
   showBreakdown(answer);
 }
 

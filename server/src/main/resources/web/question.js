@@ -1,13 +1,16 @@
-// A question is {k, lists, pricing, snapshot?, cluster?, exact?, prove?}. `lists` maps each field to its entries, and
-// an entry is {text, isPrefix, isWords?, within?}. A field has at most one of words. `pricing` has the request's fields of money.
+// A question is {k, lists, pricing, snapshot?, cluster?, exact?, prove?, scoped?}. `lists` maps each field to its entries, and
+// an entry is {text, isPrefix, isWords?, within?}. `pricing` has the request's fields of money.
+// `scoped` is the question of an earlier answer, whose selections are within its token's prefixes and take the place of the lists'.
 // This file turns one into a request, and into a link and back.
 
-import { isMixed } from "./exclusions.js";
+import { entriesOf, fromSelections, idsIn, toSelections } from "./selections.js";
 
-const FIELDS = ["pool", "exclude", "include", "all_of", "any_of", "also_any_of", "none_of"];
+const SELECTIONS = ["pool", "exclude"];
+const ID_LISTS = ["include", "all_of", "any_of", "also_any_of", "none_of"];
 export const SUMS = ["budget", "impressions", "max_cpm"];
 const PREFIX = "_prefix";
 const WORDS = "_words";
+const OR = "_or";
 /** A proof can take far longer than a plan, and Cancel ends it sooner. */
 const PROOF_TIMEOUT_MS = 300_000;
 
@@ -17,24 +20,19 @@ export function pricingOf(valueOf) {
   return "impressions" in pricing && valueOf("billing") === "lowest" ? { ...pricing, billing: "lowest" } : pricing;
 }
 
-/** Excluded words hold the prefixes that they narrow, as `within`, so that every entry keeps segments out by itself. */
-function folded(entries) {
-  const within = entries.filter((entry) => entry.isPrefix).map(({ text }) => text);
-  return isMixed(entries) ? entries.filter((entry) => !entry.isPrefix).map((entry) => (entry.isWords ? { ...entry, within } : entry)) : entries;
-}
-
-const unfolded = (entries) => entries.flatMap((entry) => [...(entry.within ?? []).map((text) => ({ text, isPrefix: true })), entry]);
-
-export function toRequest({ k, lists, pricing, snapshot, cluster, exact, prove }) {
-  const texts = (field, isPrefix = false) =>
-    unfolded(lists[field]).filter((entry) => entry.isPrefix === isPrefix && !entry.isWords).map((entry) => entry.text);
-  const words = (field) => lists[field].find((entry) => entry.isWords)?.text;
-  const selection = (field) => ({ prefixes: texts(field, true), segments: texts(field), words: words(field) });
+export function toRequest({ k, lists, pricing, snapshot, cluster, exact, prove, scoped }) {
+  const texts = (field) => idsIn(lists[field]);
+  // A gateway of 0.8.0 takes no list.
+  const selection = (field) => {
+    const parts = toSelections(lists[field], field === "pool");
+    return parts.length === 1 ? parts[0] : parts;
+  };
+  const { candidates, exclude } = scoped ?? { candidates: lists.pool.length > 0 ? selection("pool") : undefined, exclude: selection("exclude") };
   const alternatives = lists.also_any_of.length > 0 ? [texts("also_any_of")] : [];
   return {
     k,
-    candidates: lists.pool.length > 0 ? selection("pool") : undefined,
-    exclude: selection("exclude"),
+    candidates,
+    exclude,
     include: texts("include"),
     target: { all_of: [...texts("all_of"), ...alternatives], any_of: texts("any_of"), none_of: texts("none_of") },
     ...pricing,
@@ -49,39 +47,24 @@ export function toRequest({ k, lists, pricing, snapshot, cluster, exact, prove }
 
 /** The question that a request asks, or null if its target has more lists than the form has boxes. */
 export function fromRequest({ k, candidates, exclude, include, target: { all_of = [], any_of, none_of } = {}, ...others }) {
-  const entries = (texts = [], isPrefix = false) => texts.map((text) => ({ text, isPrefix }));
-  const selection = ({ prefixes, words, segments } = {}) =>
-    [...entries(prefixes, true), ...(words ? [{ text: words, isPrefix: false, isWords: true }] : []), ...entries(segments)];
   const inner = all_of.filter(Array.isArray);
   const alternatives = any_of || inner.length < 2 ? [any_of, ...inner] : inner;
   if (alternatives.length > 2) return null;
   const lists = {
-    pool: selection(candidates),
-    exclude: folded(selection(exclude)),
-    include: entries(include),
-    all_of: entries(all_of.filter((item) => !Array.isArray(item))),
-    any_of: entries(alternatives[0]),
-    also_any_of: entries(alternatives[1]),
-    none_of: entries(none_of),
+    pool: fromSelections(candidates, true),
+    exclude: fromSelections(exclude, false),
+    include: entriesOf(include),
+    all_of: entriesOf(all_of.filter((item) => !Array.isArray(item))),
+    any_of: entriesOf(alternatives[0]),
+    also_any_of: entriesOf(alternatives[1]),
+    none_of: entriesOf(none_of),
   };
   return { k, lists, pricing: pricingOf((name) => others[name]) };
 }
 
-/** Whether the entries of a pool may select a segment. */
-export function mayHold(pool, id) {
-  const isOpen = !pool.some((entry) => entry.isPrefix) && (pool.length === 0 || pool.some((entry) => entry.isWords));
-  return isOpen || pool.some(({ text, isPrefix }) => (isPrefix ? id.startsWith(text) : id === text));
-}
-
-/** Whether the gateway cut a question's pool down to a token's prefixes. */
-export function wasNarrowed(question, answer) {
-  const prefixesOf = ({ candidates }) => JSON.stringify([...new Set(candidates?.prefixes)].sort());
-  return prefixesOf(toRequest(question)) !== prefixesOf(answer.question);
-}
-
 /** A user's text in quotes, which is left alone, or else a field of the request with its index. */
 const REQUEST_FIELD =
-  /"[^"]*"|\b(?:(candidates|exclude)\.(?:prefixes|segments|words)|target\.(\w+_of)|^(include)|(k)(?= is | must ))\b(?:\[(\d+)](?:\[\d+])?)?/g;
+  /"[^"]*"|\b(?:(candidates|exclude)(?:(?:\[\d+])?\.(?:prefixes|segments|words)|(?= holds ))|target\.(\w+_of)|^(include)|(k)(?= is | must ))\b(?:\[(\d+)](?:\[\d+])?)?/g;
 
 /** Rewrites a refusal to use the form's labels, by field, in place of the request's field names. */
 export function withLabels(detail, labels, lists) {
@@ -108,23 +91,47 @@ export function toLink({ k, lists, pricing, snapshot, cluster, exact, prove }) {
   if (cluster) fields.set("cluster", cluster);
   if (exact) fields.set("exact", "true");
   if (prove) fields.set("prove", "true");
-  for (const field of FIELDS) {
-    for (const { text, isPrefix, isWords } of unfolded(lists[field])) fields.append(field + (isWords ? WORDS : isPrefix ? PREFIX : ""), text);
+  for (const field of SELECTIONS) {
+    const [{ prefixes, words, segments }, ...others] = toSelections(lists[field], field === "pool");
+    prefixes.forEach((text) => fields.append(field + PREFIX, text));
+    if (words) fields.append(field + WORDS, words);
+    segments.forEach((text) => fields.append(field, text));
+    others.forEach((other) => fields.append(field + OR, JSON.stringify([other.words, ...other.prefixes])));
   }
+  for (const field of ID_LISTS) idsIn(lists[field]).forEach((text) => fields.append(field, text));
   // Last, so that a link that was cut short is noticed rather than read as another question.
-  fields.set("v", "1");
+  // The page of 0.8.0 would pass over further selections, but refuses another version.
+  fields.set("v", SELECTIONS.some((field) => fields.has(field + OR)) ? "2" : "1");
   return `${location.origin}${location.pathname}#${fields}`;
+}
+
+/** The texts in a list of JSON, or null if it is none. */
+function textsIn(json) {
+  try {
+    const texts = JSON.parse(json);
+    return texts.length > 0 && texts.every((text) => typeof text === "string") ? texts : null;
+  } catch {
+    return null;
+  }
+}
+
+/** The entries of “Pool” or “Never pick” in a link, or null if they are damaged. */
+function linkedEntries(fields, field) {
+  const others = fields.getAll(field + OR).map(textsIn);
+  if (others.includes(null)) return null;
+  const prefixes = fields.getAll(field + PREFIX);
+  const first = fields.has(field + WORDS) ? fields.getAll(field + WORDS).map((words) => ({ prefixes, words })) : [{ prefixes }];
+  return fromSelections([...first, ...others.map(([words, ...prefixes]) => ({ prefixes, words })), { segments: fields.getAll(field) }], field === "pool");
 }
 
 /** Null if the link is damaged. */
 export function fromLink(fields) {
   const isWhole = (name) => /^\d+$/.test(fields.get(name) ?? "") && Number.isSafeInteger(Number(fields.get(name)));
-  if (fields.get("v") !== "1" || !isWhole("k") || (fields.has("snapshot") && !isWhole("snapshot"))) return null;
+  if (!["1", "2"].includes(fields.get("v")) || !isWhole("k") || (fields.has("snapshot") && !isWhole("snapshot"))) return null;
   const pricing = pricingOf((name) => fields.get(name));
   if (SUMS.some((name) => !Number.isFinite(pricing[name] ?? 0))) return null;
-  const entries = (name, isPrefix) => fields.getAll(name).map((text) => ({ text, isPrefix }));
-  const words = (field) => (["pool", "exclude"].includes(field) ? entries(field + WORDS, false).slice(0, 1) : []);
-  const list = (field) => [...entries(field + PREFIX, true), ...words(field).map((entry) => ({ ...entry, isWords: true })), ...entries(field, false)];
+  const [pool, exclude] = SELECTIONS.map((field) => linkedEntries(fields, field));
+  if (!pool || !exclude || ID_LISTS.some((field) => fields.has(field + PREFIX) || fields.has(field + WORDS))) return null;
   return {
     k: Number(fields.get("k")),
     snapshot: fields.has("snapshot") ? Number(fields.get("snapshot")) : undefined,
@@ -132,6 +139,6 @@ export function fromLink(fields) {
     pricing,
     exact: fields.has("exact"),
     prove: fields.has("prove"),
-    lists: { ...Object.fromEntries(FIELDS.map((field) => [field, list(field)])), exclude: folded(list("exclude")) },
+    lists: { pool, exclude, ...Object.fromEntries(ID_LISTS.map((field) => [field, entriesOf(fields.getAll(field))])) },
   };
 }

@@ -5,6 +5,7 @@ import { byId, count, element, fill, fillList, money, number, printable, quoted 
 
 /** A little more than the longest request, which an answer quotes. */
 const LARGEST_FILE = 80 * 2 ** 20;
+const LOST_SHOWN = 5;
 
 const picksOf = (plan) => plan.segments.map(({ id }) => id);
 
@@ -20,16 +21,39 @@ export async function readPlan(file) {
 }
 
 /**
- * A plan of just the saved picks, in their order. Its `retired` are those that no longer have a household.
- * `fields` may pin it, or make it exact. A priced plan gets its cost, unless a pick has lost its price.
+ * A saved target without the segments that are `lost`, since they no longer have a household. It holds the same households.
+ * The `target` is null if that leaves none.
+ */
+async function standingTarget({ all_of = [], any_of = [], none_of = [] } = {}, pin) {
+  const unknown = await api.unknownAmong([...new Set([all_of, any_of, none_of].flat(2))], pin);
+  const isLost = (id) => unknown.get(id) === "unknown";
+  const left = (ids) => [ids].flat().filter((id) => !isLost(id));
+  const isEmpty = [...all_of, ...(any_of.length > 0 ? [any_of] : [])].some((ids) => left(ids).length === 0);
+  const target = { all_of: all_of.map((item) => (Array.isArray(item) ? left(item) : item)), any_of: left(any_of), none_of: left(none_of) };
+  return { target: isEmpty ? null : target, lost: [...unknown.keys()].filter(isLost) };
+}
+
+/** A sentence about the segments that a target has lost, if any. */
+export function lostNote(lost) {
+  const more = lost.length > LOST_SHOWN ? ` and ${number(lost.length - LOST_SHOWN)} more` : "";
+  return lost.length > 0 ? `The target names ${lost.slice(0, LOST_SHOWN).map(quoted).join(", ")}${more}, which no household is in now.` : "";
+}
+
+/**
+ * A plan of just the saved picks, in their order. Its `retired` are those that no longer have a household, and `lost` such
+ * segments of its target. `fields` may pin it, or make it exact. A priced plan gets its cost, unless a pick has lost its price.
  */
 export async function replay(saved, fields, signal) {
-  const unknown = await api.unknownAmong(picksOf(saved), { snapshot: fields.snapshot, cluster: fields.cluster });
+  const pin = { snapshot: fields.snapshot, cluster: fields.cluster };
+  const [unknown, { target, lost }] = await Promise.all([api.unknownAmong(picksOf(saved), pin), standingTarget(saved.question.target, pin)]);
   const include = picksOf(saved).filter((id) => !unknown.has(id));
   const retired = [...unknown.keys()];
-  if (include.length === 0) return { ...saved, segments: [], unmatched: [], retired, isForbidden: [...unknown.values()].includes("forbidden") };
-  const request = { k: include.length, include, candidates: { segments: include }, target: saved.question.target, compare: true };
-  return { ...(await pricedAs(saved, (pricing) => api.plan({ ...request, ...pricing, ...fields }, signal))), retired };
+  if (include.length === 0 || !target) {
+    const isForbidden = include.length === 0 && [...unknown.values()].includes("forbidden");
+    return { ...saved, segments: [], unmatched: [], retired, lost, isForbidden, hasNoTarget: !target };
+  }
+  const request = { k: include.length, include, candidates: { segments: include }, target, compare: true };
+  return { ...(await pricedAs(saved, (pricing) => api.plan({ ...request, ...pricing, ...fields }, signal))), retired, lost };
 }
 
 /** Asks with a plan's pricing, or with none if a pick has lost its price. */
@@ -43,23 +67,39 @@ function intersection(...targets) {
   return { all_of: distinct(allOf), none_of: distinct(targets.flatMap((target) => target?.none_of ?? [])) };
 }
 
-/** Counts two plans on the newest data, each in its own target, and the households that they share. */
-export async function overlap(plans, exact, signal) {
-  const recount = (plan, more) => api.count({ segments: picksOf(plan), target: plan.question.target, skip_unknown: true, exact, ...more }, signal);
-  const first = await pricedAs(plans[0], (pricing) => recount(plans[0], pricing));
-  const pin = { snapshot: first.snapshot, cluster: first.cluster };
-  const second = await pricedAs(plans[1], (pricing) => recount(plans[1], { ...pricing, ...pin }));
+/**
+ * Counts the shown plan and a saved one, each in its own target, and the households that they share. That is on the shown plan's
+ * snapshot, unless it has expired or the saved plan is newer.
+ */
+export async function overlap(plans, signal) {
+  const [{ snapshot, cluster }, saved] = plans;
+  const onNewest = async () => overlapAt(await api.newest(signal), plans, signal);
+  if (saved.snapshot > snapshot) return onNewest();
+  return overlapAt({ snapshot, cluster }, plans, signal).catch((problem) => (problem.status === 410 ? onNewest() : Promise.reject(problem)));
+}
+
+async function overlapAt(pin, [shown, saved], signal) {
+  const recount = (plan, more) => api.count({ segments: picksOf(plan), skip_unknown: true, exact: shown.exact, ...pin, ...more }, signal);
+  const counted = async (plan) => {
+    const { target, lost } = await standingTarget(plan.question.target, pin);
+    const answer = target ? await pricedAs(plan, (pricing) => recount(plan, { ...pricing, target })) : { reach: 0, exact: true, unmatched: [] };
+    return { ...answer, target, lost };
+  };
+  const [again, second] = await Promise.all([counted(shown), counted(saved)]);
+  // On the same data, a second estimate would only contradict the headline.
+  const headline = pin.snapshot === shown.snapshot && !again.exact ? { reach: shown.reach, cost: shown.cost } : {};
+  const first = { ...again, ...headline, lost: [...again.lost, ...(shown.lost ?? [])] };
   const isExact = first.exact && second.exact;
   let both = Math.min(first.reach, second.reach);
   if (both > 0) {
     const retired = new Set(second.unmatched);
-    const target = intersection(...plans.map((plan) => plan.question.target), { any_of: picksOf(plans[1]).filter((id) => !retired.has(id)) });
-    both = Math.min(both, (await recount(plans[0], { ...pin, target, exact: isExact })).reach);
+    const target = intersection(first.target, second.target, { any_of: picksOf(saved).filter((id) => !retired.has(id)) });
+    both = Math.min(both, (await recount(shown, { target, exact: isExact })).reach);
   }
-  return { first, second, both, isExact };
+  return { first, second, both, isExact, snapshot: pin.snapshot };
 }
 
-export function showOverlap([plan, other], { first, second, both, isExact }) {
+export function showOverlap([plan, other], { first, second, both, isExact, snapshot }) {
   const retired = new Set([...first.unmatched, ...second.unmatched]);
   const [ours, theirs] = [plan, other].map((each) => new Set(picksOf(each).filter((id) => !retired.has(id))));
   const shared = [...ours].filter((id) => theirs.has(id)).length;
@@ -73,7 +113,7 @@ export function showOverlap([plan, other], { first, second, both, isExact }) {
     return tr;
   };
   const rows = [
-    ["This plan", ours.size, first.reach, first.cost],
+    [snapshot === plan.snapshot ? "This plan" : "This plan, on newer data", ours.size, first.reach, first.cost],
     [printable(other.name), theirs.size, second.reach, second.cost],
     ["In both", shared, both],
     ["Only in this plan", ours.size - shared, first.reach - both],
@@ -83,7 +123,7 @@ export function showOverlap([plan, other], { first, second, both, isExact }) {
   fillList("overlap-retired", [...retired]);
   fill({
     "overlap-title": `Compared with ${quoted(other.name)}`,
-    "overlap-note": `Both are counted on snapshot ${first.snapshot}, each in its own target.${retired.size > 0 ? ` That leaves out ${count(retired.size, "pick")} with no household now:` : ""}`,
+    "overlap-note": `Both are counted on snapshot ${snapshot}, each in its own target. ${lostNote([...new Set([...first.lost, ...second.lost])])}${retired.size > 0 ? ` That leaves out ${count(retired.size, "pick")} with no household now:` : ""}`,
   });
   byId("overlap").hidden = false;
 }

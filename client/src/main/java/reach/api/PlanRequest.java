@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /// A question for `POST /v1/plans`.
 ///
-/// @param candidates null for all segments
+/// @param candidates null for all segments. Like `exclude`, it may be a [union][Selection#or].
 /// @param compare whether to add a [PlanAnswer.Comparison]
 /// @param prove whether to work until the plan is [proved][PlanAnswer#proved], which can take far
 ///   longer
@@ -53,6 +53,11 @@ public record PlanRequest(
   public PlanRequest withProof() {
     return new PlanRequest(
         k, candidates, exclude, include, target, exact, compare, /* prove= */ true, pricing, when);
+  }
+
+  /// Whether it needs a gateway of release 0.9.0 or later.
+  public boolean usesUnions() {
+    return !exclude.anyOf().isEmpty() || (candidates != null && !candidates.anyOf().isEmpty());
   }
 
   public PlanRequest withPool(@Nullable Selection candidates, Selection exclude) {

@@ -12,8 +12,11 @@ import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.StdConverter;
 
 /// The body that a plan or a count has over HTTP. The fields of its [When] and its [Pricing] are at
-/// the top level, and its target's lists of alternatives are inside `all_of`.
+/// the top level, its target's lists of alternatives are inside `all_of`, and a union of selections
+/// is a list.
 public final class QuestionJson {
+  private static final List<String> SELECTIONS = List.of("candidates", "exclude");
+
   private QuestionJson() {}
 
   /// The body of a [PlanRequest] or a [ReachRequest].
@@ -29,6 +32,11 @@ public final class QuestionJson {
     json.setAll(json.withObjectProperty("pricing")).remove("pricing");
     ObjectNode target = json.withObjectProperty("target");
     target.remove("all_of_any").forEach(target.withArrayProperty("all_of")::add);
+    for (String field : SELECTIONS) {
+      if (json.path(field).has("any_of")) {
+        json.set(field, json.path(field).path("any_of"));
+      }
+    }
     return json;
   }
 
@@ -37,7 +45,13 @@ public final class QuestionJson {
   static final class Writer extends StdConverter<PlanRequest, ObjectNode> {
     @Override
     public ObjectNode convert(PlanRequest request) {
-      return withoutDefaults(untimed(request).without("when"));
+      ObjectNode json = untimed(request).without("when");
+      for (String field : SELECTIONS) {
+        if (json.path(field) instanceof ArrayNode parts) {
+          parts.forEach(part -> withoutDefaults((ObjectNode) part));
+        }
+      }
+      return withoutDefaults(json);
     }
 
     private static ObjectNode withoutDefaults(ObjectNode json) {
@@ -69,6 +83,11 @@ public final class QuestionJson {
       ArrayNode allOf = target.withArrayProperty("all_of");
       target.putArray("all_of_any").addAll(allOf.valueStream().filter(JsonNode::isArray).toList());
       allOf.removeIf(JsonNode::isArray);
+      for (String field : SELECTIONS) {
+        if (json.path(field) instanceof ArrayNode parts) {
+          json.putObject(field).set("any_of", parts);
+        }
+      }
       json.withObjectProperty("exclude");
       json.set("pricing", json.objectNode().setAll(json));
       json.set("when", Json.MAPPER.valueToTree(When.NOW));

@@ -1,22 +1,72 @@
 package reach.api;
 
+import static reach.base.Checks.require;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 
-/// The segments listed, and those whose ID starts with a prefix.
+/// The segments listed, and those whose ID starts with a prefix. In a plan it may instead be the
+/// [union][#anyOf(List)] of several selections.
 ///
 /// @param words [words][SearchWords] that narrow the prefixes, or all segments if there are none,
 ///   to those with each word in the ID or the name. Only a plan takes any.
+/// @param anyOf a union's selections. Its other fields are empty, so read [#parts] instead of them.
 public record Selection(
     List<String> prefixes,
     List<String> segments,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) String words) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) String words,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Selection> anyOf) {
   public static final Selection NONE = new Selection(List.of(), List.of());
+
+  /// The most selections in a plan's candidates, and in its exclusions.
+  public static final int MAX_PARTS = 32;
+
+  public Selection {
+    require(
+        anyOf.isEmpty() || (prefixes.isEmpty() && segments.isEmpty() && words.isEmpty()),
+        "a union of selections has no prefixes, segments or words of its own");
+  }
+
+  public Selection(List<String> prefixes, List<String> segments, String words) {
+    this(prefixes, segments, words, List.of());
+  }
 
   /// With no words.
   public Selection(List<String> prefixes, List<String> segments) {
     this(prefixes, segments, "");
+  }
+
+  /// The segments that any of some selections selects. Empty and repeated ones are left out, and
+  /// one that is left alone is returned as it is.
+  public static Selection anyOf(List<Selection> selections) {
+    List<Selection> parts =
+        selections.stream().flatMap(each -> each.parts().stream()).distinct().toList();
+    return parts.size() == 1 ? parts.get(0) : new Selection(List.of(), List.of(), "", parts);
+  }
+
+  /// The segments that this or another selection selects.
+  public Selection or(Selection other) {
+    return anyOf(List.of(this, other));
+  }
+
+  /// The selections that it unites, or else itself. None is empty or a union.
+  public List<Selection> parts() {
+    if (anyOf.isEmpty()) {
+      return equals(NONE) ? List.of() : List.of(this);
+    }
+    return anyOf.stream().flatMap(each -> each.parts().stream()).toList();
+  }
+
+  /// The prefixes of all its parts, in order.
+  public List<String> allPrefixes() {
+    return parts().stream().flatMap(part -> part.prefixes.stream()).toList();
+  }
+
+  /// The segments that its parts list, in order.
+  public List<String> allSegments() {
+    return parts().stream().flatMap(part -> part.segments.stream()).toList();
   }
 }

@@ -122,10 +122,10 @@ public final class AnswerText {
     return Optional.of(
         String.format(
             Locale.ROOT,
-            "Quality: at least %.1f%% of the best possible reach%s. 95%% of %s's is %s%s.",
+            "Quality: at least %.1f%% of the best possible reach%s. 95%% of %s is %s%s.",
             100 * plan.qualityFloor(),
             hasBudget ? " within the budget" : "",
-            hasBudget ? "the yardstick" : "exact greedy",
+            hasBudget ? "the reach of taking the best buy at each step" : "exact greedy's",
             plan.proved() ? "proved" : "tested",
             plan.proved() || hasBudget ? "" : ". Add --prove for a proof"));
   }

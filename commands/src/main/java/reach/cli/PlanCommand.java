@@ -23,7 +23,7 @@ import reach.client.ReachClient;
 @Command(
     name = "plan",
     description = "Picks the segments that together reach the most households.",
-    footer = "%nRepeat an option to give it several IDs or prefixes.",
+    footer = "%nRepeat an option to give it several IDs, prefixes or sets of words.",
     sortOptions = false,
     abbreviateSynopsis = true)
 public final class PlanCommand implements Callable<Integer> {
@@ -46,9 +46,9 @@ public final class PlanCommand implements Callable<Integer> {
       names = "--words",
       paramLabel = "WORDS",
       description =
-          "Narrow the prefixes, or all segments, to those with each word in the ID or the name.",
+          "Narrow the prefixes, or all segments, to those with each word in the ID or the name. Repeat it to add those with other words.",
       showDefaultValue = NEVER)
-  private @Nullable String words;
+  private List<String> words = new ArrayList<>();
 
   @Option(
       names = "--candidate",
@@ -74,10 +74,9 @@ public final class PlanCommand implements Callable<Integer> {
   @Option(
       names = "--exclude-words",
       paramLabel = "WORDS",
-      description =
-          "Never pick a segment with all these words. It narrows --exclude-prefix, if that is given.",
+      description = "Never pick a segment with all these words in the ID or the name.",
       showDefaultValue = NEVER)
-  private @Nullable String excludedWords;
+  private List<String> excludedWords = new ArrayList<>();
 
   @Option(
       names = "--exclude",
@@ -158,19 +157,13 @@ public final class PlanCommand implements Callable<Integer> {
 
   private PlanRequest request(ReachClient client) {
     var lists = new IdLists(client, question.when());
-    var candidates =
-        new Selection(
-            IdLists.decoded(prefixes),
-            lists.of(candidate, candidateFiles),
-            given("--words", words));
+    Selection candidates =
+        narrowed(IdLists.decoded(prefixes), "--words", words, lists.of(candidate, candidateFiles));
     Pricing billed = question.pricing();
     return new PlanRequest(
         k,
         candidates.equals(Selection.NONE) ? null : candidates,
-        new Selection(
-            IdLists.decoded(excludedPrefixes),
-            lists.exclusions(exclude, excludeFiles),
-            given("--exclude-words", excludedWords)),
+        exclusions(lists.exclusions(exclude, excludeFiles)),
         lists.of(include, includeFiles),
         question.target(client),
         question.exact(),
@@ -180,12 +173,35 @@ public final class PlanCommand implements Callable<Integer> {
         question.when());
   }
 
-  /// Refuses an option with no word: taken as no constraint, it would answer another question.
-  private static String given(String option, @Nullable String words) {
-    if (words == null) {
-      return "";
+  /// Each option bars by itself. The IDs share another's selection, since one selection is all that
+  /// a gateway of 0.8.0 takes.
+  private Selection exclusions(List<String> ids) {
+    if (excludedPrefixes.isEmpty()) {
+      return narrowed(List.of(), "--exclude-words", excludedWords, ids);
     }
-    require(!IdLists.decoded(SearchWords.split(option, words)).isEmpty(), option + " has no word");
-    return words;
+    Selection all =
+        new Selection(IdLists.decoded(excludedPrefixes), ids)
+            .or(narrowed(List.of(), "--exclude-words", excludedWords, List.of()));
+    require(
+        all.parts().size() <= Selection.MAX_PARTS,
+        "with --exclude-prefix, give --exclude-words at most %s times"
+            .formatted(Selection.MAX_PARTS - 1));
+    return all;
+  }
+
+  /// The listed segments, and those under the prefixes that have any of some sets of words.
+  private static Selection narrowed(
+      List<String> prefixes, String option, List<String> sets, List<String> ids) {
+    List<String> distinct = sets.stream().distinct().toList();
+    require(
+        distinct.size() <= Selection.MAX_PARTS,
+        "give %s at most %s times".formatted(option, Selection.MAX_PARTS));
+    List<Selection> parts = new ArrayList<>();
+    for (String set : distinct) {
+      // Taken as no constraint, it would answer another question.
+      require(!IdLists.decoded(SearchWords.split(option, set)).isEmpty(), option + " has no word");
+      parts.add(new Selection(prefixes, parts.isEmpty() ? ids : List.of(), set));
+    }
+    return parts.isEmpty() ? new Selection(prefixes, ids) : Selection.anyOf(parts);
   }
 }

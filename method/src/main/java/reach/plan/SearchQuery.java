@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.SearchRequest;
 import reach.api.SegmentList;
+import reach.api.Selection;
 import reach.base.Scope;
 
 /// A scope's segments that match a prefix and some words: the largest, or a page in the order of
@@ -27,8 +28,8 @@ public final class SearchQuery implements Query<SegmentList> {
     this.names = names.checkedBy(work::checkpoint);
     List<String> prefixes = scope.narrow(List.of(request.prefix()));
     // Words that are left with no prefix would search every segment.
-    filter =
-        new SegmentFilter(prefixes, prefixes.isEmpty() ? "" : request.words(), this.names, words);
+    var sought = new Selection(prefixes, List.of(), prefixes.isEmpty() ? "" : request.words());
+    filter = new SegmentFilter(sought, this.names, words.find(SegmentFilter.searchesOf(sought)));
     matchesAll = prefixes.contains("") && request.words().isEmpty();
     byName = new NameOrder(this.names, work);
   }

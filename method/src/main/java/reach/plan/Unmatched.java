@@ -18,11 +18,11 @@ public final class Unmatched {
   public static List<String> in(PlanRequest request, Names names, IntPredicate present) {
     Selection candidates = request.candidates() == null ? Selection.NONE : request.candidates();
     List<String> prefixes =
-        Stream.concat(candidates.prefixes().stream(), request.exclude().prefixes().stream())
+        Stream.concat(candidates.allPrefixes().stream(), request.exclude().allPrefixes().stream())
             .toList();
     return Stream.concat(
             names.unmatchedPrefixes(prefixes, present).stream(),
-            request.exclude().segments().stream().filter(id -> !present.test(names.find(id))))
+            request.exclude().allSegments().stream().filter(id -> !present.test(names.find(id))))
         .distinct()
         .toList();
   }

@@ -1,6 +1,11 @@
 package reach.plan;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
@@ -9,35 +14,48 @@ import reach.question.WordSieve;
 
 /// The segments that have each of some words in their ID or in their name.
 ///
+/// @param normalized whether Unicode's forms are alike, as in [WordSieve]
 /// @param looked how many segments were searched. No later one has a name at the snapshot, so its
 ///   ID alone decides.
 /// @param found the matches among them, which must not be changed
-public record WordMatches(List<String> words, int looked, RoaringBitmap found) {
+public record WordMatches(List<String> words, boolean normalized, int looked, RoaringBitmap found) {
   /// The IDs that one thread searches at a time.
   private static final int PIECE = 1 << 16;
 
   /// Searches one snapshot.
   @FunctionalInterface
   public interface Finder {
-    /// @param words at least one
-    WordMatches find(List<String> words);
+    /// Makes several searches at once, which takes less than making each alone.
+    ///
+    /// @param searches each has at least one word
+    Map<List<String>, WordMatches> find(Set<List<String>> searches);
 
     /// For a snapshot that has no details.
     static Finder inIdsOf(Names names) {
-      return words -> new WordMatches(words, 0, new RoaringBitmap()).through(names.size(), names);
+      return searches ->
+          searches.stream()
+              .map(words -> new WordMatches(words, /* normalized= */ true, 0, new RoaringBitmap()))
+              .collect(toMap(WordMatches::words, none -> none.through(names.size(), names)));
     }
   }
 
-  /// @param inIds for each word, as [#inIds] gives for the first `looked` segments
-  /// @param inNames each group's reply to [Question.NamesWith], in order, or none if no segment has
-  ///   a name
+  /// @param inIds as [#inIds] gives for the first `looked` segments
+  /// @param inNames each group's reply to [Question.NamesWith] for the same words, in order, or
+  ///   none if no segment has a name
+  /// @return for each word, the segments that have it in either
+  public static List<RoaringBitmap> inEither(
+      int looked, List<RoaringBitmap> inIds, List<Reply> inNames) {
+    return IntStream.range(0, inIds.size())
+        .mapToObj(word -> RoaringBitmap.or(inIds.get(word), inNames(word, inNames, looked)))
+        .toList();
+  }
+
+  /// @param holders the segments that have a word
   public static WordMatches of(
-      List<String> words, int looked, List<RoaringBitmap> inIds, List<Reply> inNames) {
+      List<String> words, boolean normalized, int looked, Function<String, RoaringBitmap> holders) {
     RoaringBitmap found = RoaringBitmap.bitmapOfRange(0, looked);
-    for (int word = 0; word < words.size(); word++) {
-      found.and(RoaringBitmap.or(inIds.get(word), inNames(word, inNames, looked)));
-    }
-    return new WordMatches(words, looked, found);
+    words.forEach(word -> found.and(holders.apply(word)));
+    return new WordMatches(words, normalized, looked, found);
   }
 
   private static RoaringBitmap inNames(int word, List<Reply> replies, int segments) {
@@ -60,7 +78,7 @@ public record WordMatches(List<String> words, int looked, RoaringBitmap found) {
   ///
   /// @param checkpoint may throw to end the search, on any thread
   public static List<RoaringBitmap> inIds(
-      List<String> words, Names names, int from, int to, Runnable checkpoint) {
+      List<String> words, boolean normalized, Names names, int from, int to, Runnable checkpoint) {
     List<List<RoaringBitmap>> pieces =
         IntStream.range(0, Math.ceilDiv(to - from, PIECE))
             .parallel()
@@ -68,7 +86,8 @@ public record WordMatches(List<String> words, int looked, RoaringBitmap found) {
                 piece -> {
                   checkpoint.run();
                   int first = from + piece * PIECE;
-                  return sift(words, names, first, Math.min(to, first + PIECE));
+                  return sift(
+                      new WordSieve(words, normalized), names, first, Math.min(to, first + PIECE));
                 })
             .toList();
     return IntStream.range(0, words.size())
@@ -76,8 +95,7 @@ public record WordMatches(List<String> words, int looked, RoaringBitmap found) {
         .toList();
   }
 
-  private static List<RoaringBitmap> sift(List<String> words, Names names, int from, int to) {
-    var sieve = new WordSieve(words);
+  private static List<RoaringBitmap> sift(WordSieve sieve, Names names, int from, int to) {
     for (int segment = from; segment < to; segment++) {
       byte[] id = names.bytes(segment);
       sieve.offer(segment, id, 0, id.length);
@@ -90,7 +108,8 @@ public record WordMatches(List<String> words, int looked, RoaringBitmap found) {
     if (count <= looked) {
       return this;
     }
-    WordMatches later = of(words, count, inIds(words, names, looked, count, () -> {}), List.of());
-    return new WordMatches(words, count, RoaringBitmap.or(found, later.found));
+    List<RoaringBitmap> inIds = inIds(words, normalized, names, looked, count, () -> {});
+    WordMatches later = of(words, normalized, count, word -> inIds.get(words.indexOf(word)));
+    return new WordMatches(words, normalized, count, RoaringBitmap.or(found, later.found));
   }
 }

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -14,13 +15,15 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
-/// Finds which of many texts hold each of a few words, in any case. For one thread.
+/// Finds which of many texts hold each of a few words, in any case and Unicode form. For one
+/// thread.
 ///
-/// Case is folded one character at a time, to lower case and then to upper, with no locale. So
-/// `straße` is in `STRASSE`, and the three Greek sigmas are alike.
+/// Words and texts are first normalized to NFKC. So `é` is alike as one character and as two, and
+/// neither holds `e`. Case is then folded one character at a time, to lower case and then to upper,
+/// with no locale. So `straße` is in `STRASSE`, and the three Greek sigmas are alike.
 ///
-/// The texts are joined with spaces, which no word has, and searched a few hundred at a time. That
-/// lets the JDK's vectorized search run over long stretches.
+/// The texts are joined with a byte that UTF-8 never has, and searched a few hundred at a time.
+/// That lets the JDK's vectorized search run over long stretches.
 public final class WordSieve {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -28,8 +31,10 @@ public final class WordSieve {
   private static final long HIGH_BITS = EACH_BYTE << 7;
   private static final int STRETCH_BYTES = 1 << 14;
 
-  /// Folding makes an ID or a name at most three times as long.
-  private static final int SLACK_BYTES = 1 << 10;
+  private static final byte SEPARATOR = (byte) 0xFF;
+
+  /// Normalizing makes an ID or a name at most 11 times as long, and folding three times.
+  private static final int SLACK_BYTES = 1 << 14;
 
   /// Each character of the first plane, folded and in UTF-8, once it has been met.
   private static final AtomicReferenceArray<byte @Nullable []> FOLDED =
@@ -38,16 +43,27 @@ public final class WordSieve {
   /// Folded, with one character for each byte of their UTF-8.
   private final List<String> words;
 
+  private final boolean normalizes;
   private final List<RoaringBitmapWriter<RoaringBitmap>> found;
   private final byte[] stretch = new byte[STRETCH_BYTES + SLACK_BYTES];
   private final IntArrayList labels = new IntArrayList();
   private final IntArrayList ends = new IntArrayList();
   private int size;
 
-  /// @param words none is empty or has a space
-  public WordSieve(List<String> words) {
-    this.words = words.stream().map(word -> new String(fold(word), ISO_8859_1)).toList();
+  /// @param words none is empty
+  /// @param normalizes false for a snapshot from before the third [level][reach.wire.FormatLevel],
+  ///   which must be searched as release 0.8.0 does
+  public WordSieve(List<String> words, boolean normalizes) {
+    this.normalizes = normalizes;
+    this.words =
+        words.stream()
+            .map(word -> new String(fold(normalizes ? normalize(word) : word), ISO_8859_1))
+            .toList();
     found = words.stream().map(_ -> RoaringBitmapWriter.writer().constantMemory().get()).toList();
+  }
+
+  private static String normalize(String text) {
+    return Normalizer.normalize(text, Normalizer.Form.NFKC);
   }
 
   private static byte[] fold(String text) {
@@ -59,10 +75,13 @@ public final class WordSieve {
     if (isAscii(text, offset, offset + length)) {
       System.arraycopy(text, offset, stretch, size, length);
       size += length;
+    } else if (normalizes) {
+      byte[] normal = normalize(new String(text, offset, length, UTF_8)).getBytes(UTF_8);
+      appendFolded(normal, 0, normal.length);
     } else {
       appendFolded(text, offset, offset + length);
     }
-    stretch[size++] = ' ';
+    stretch[size++] = SEPARATOR;
     labels.add(label);
     ends.add(size);
     if (size >= STRETCH_BYTES) {

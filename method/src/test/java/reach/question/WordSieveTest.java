@@ -3,6 +3,8 @@ package reach.question;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.text.Normalizer;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
@@ -16,7 +18,10 @@ import org.roaringbitmap.RoaringBitmap;
 
 class WordSieveTest {
   private static List<RoaringBitmap> sift(List<String> words, List<String> texts) {
-    var sieve = new WordSieve(words);
+    return sift(new WordSieve(words, /* normalizes= */ true), texts);
+  }
+
+  private static List<RoaringBitmap> sift(WordSieve sieve, List<String> texts) {
     for (int i = 0; i < texts.size(); i++) {
       byte[] padded = ("é" + texts.get(i) + "é").getBytes(UTF_8);
       sieve.offer(i, padded, 2, padded.length - 4);
@@ -36,6 +41,52 @@ class WordSieveTest {
   })
   void aWordIsFoundInAnyCase(String word, String text) {
     assertThat(sift(List.of(word), List.of("x", text)).getFirst().toArray()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rosé,ROSÉ fans",
+    "việt,Tiếng Việt",
+    "한국,한국어",
+    "ガス,ｶﾞｽ料金",
+    "ＥＶ,ev",
+    "ﬁnance,Finance",
+    "İZMİR,İzmİr"
+  })
+  void aWordIsFoundWhateverItsFormAndTheTexts(String word, String text) {
+    assertThat(sift(inEveryForm(word), inEveryForm(text)))
+        .containsOnly(RoaringBitmap.bitmapOf(0, 1, 2, 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"rose,rosé", "하,한", "カス,カズ"})
+  void aLetterIsNotFoundInsideAnother(String word, String text) {
+    assertThat(sift(inEveryForm(word), inEveryForm(text))).containsOnly(new RoaringBitmap());
+  }
+
+  private static List<String> inEveryForm(String text) {
+    return Stream.of(Normalizer.Form.values())
+        .map(form -> Normalizer.normalize(text, form))
+        .toList();
+  }
+
+  /// A lone diaeresis becomes a space and a combining one, and U+FDFA 18 characters.
+  @Test
+  void whatNormalizingMakesOfATextStaysInsideIt() {
+    assertThat(sift(List.of("a¨"), List.of("a", "\u0308", "a¨")).getFirst().toArray())
+        .containsExactly(2);
+    assertThat(
+            sift(List.of("\uFDFA"), Collections.nCopies(100, "\uFDFA".repeat(85)))
+                .getFirst()
+                .getCardinality())
+        .isEqualTo(100);
+  }
+
+  @Test
+  void withoutNormalizingEachFormFindsOnlyItself() {
+    var sieve = new WordSieve(List.of("rosé", "rose"), /* normalizes= */ false);
+    assertThat(sift(sieve, List.of("rosé", "rose\u0301")))
+        .containsExactly(RoaringBitmap.bitmapOf(0), RoaringBitmap.bitmapOf(1));
   }
 
   @Test

@@ -65,6 +65,11 @@ final class JsonBody {
 
   record Fields(Map<String, Shape> byName) implements Shape {}
 
+  /// An object, or a list of up to `most`, whose paths are then such as `exclude[0]`.
+  ///
+  /// @param plural what the objects are called
+  record OneOrList(Fields each, int most, String plural) implements Shape {}
+
   /// Values by their path, such as `target.all_of`.
   private final Map<String, Object> values = new HashMap<>();
 
@@ -154,6 +159,11 @@ final class JsonBody {
     return innerLists.getOrDefault(path, List.of());
   }
 
+  /// The paths of the objects in a [OneOrList].
+  List<String> objects(String path) {
+    return ids(path);
+  }
+
   void require(String path) {
     if (!has(path)) {
       throw malformed(path + " is required");
@@ -239,7 +249,31 @@ final class JsonBody {
         readFields(path + ".", fields);
         yield fields;
       }
+      case OneOrList objects -> {
+        lists.put(path, readObjects(path, objects));
+        yield objects;
+      }
     };
+  }
+
+  private List<String> readObjects(String path, OneOrList shape) {
+    if (parser.currentToken() != JsonToken.START_ARRAY) {
+      expect(
+          parser.currentToken() == JsonToken.START_OBJECT, "must be an object, or a list of them");
+      readFields(path + ".", shape.each());
+      return List.of(path);
+    }
+    List<String> paths = new ArrayList<>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      if (paths.size() == shape.most()) {
+        throw new Refusal(
+            Reason.TOO_LARGE, path + " holds more than " + shape.most() + " " + shape.plural());
+      }
+      reading = path + "[" + paths.size() + "]";
+      paths.add(reading);
+      var _ = readValue(reading, shape.each());
+    }
+    return paths;
   }
 
   private List<String> readList(String path, int minBytes, int maxInnerLists) {

@@ -1,5 +1,6 @@
 package reach.gateway;
 
+import static java.util.stream.Collectors.toSet;
 import static reach.base.Checks.require;
 import static reach.base.Words.grouped;
 
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import reach.api.Billing;
 import reach.api.PlanRequest;
 import reach.api.Pricing;
@@ -37,7 +39,11 @@ final class Questions {
   private static final Shape IDS = new Ids(0);
   private static final Shape ALL_OF = new Ids(Limits.ALTERNATIVE_LISTS);
   private static final Shape SELECTION =
-      new Fields(Map.of("prefixes", new JsonBody.Filter(), "segments", IDS, "words", new Text()));
+      new JsonBody.OneOrList(
+          new Fields(
+              Map.of("prefixes", new JsonBody.Filter(), "segments", IDS, "words", new Text())),
+          Selection.MAX_PARTS,
+          "selections");
   private static final Shape SNAPSHOT = new Whole(0, Long.MAX_VALUE);
 
   static final Fields PLAN =
@@ -69,9 +75,10 @@ final class Questions {
     JsonBody body = JsonBody.read(json, PLAN, scope, charge);
     body.require("k");
     Selection candidates = body.has("candidates") ? selection(body, "candidates") : null;
-    require(
-        !Selection.NONE.equals(candidates),
-        "candidates is empty; give prefixes, segments or words, or leave it out to allow all");
+    for (String path : body.objects("candidates")) {
+      requireSome(part(body, path), path);
+    }
+    requireSome(candidates, "candidates");
     var request =
         new PlanRequest(
             (int) body.whole("k", 0),
@@ -119,9 +126,10 @@ final class Questions {
     Set<String> included = new HashSet<>();
     // Words narrow the prefixes, and only the solver knows which segments have them.
     Set<String> prefixes =
-        include.isEmpty() || !request.exclude().words().isEmpty()
-            ? Set.of()
-            : new HashSet<>(request.exclude().prefixes());
+        request.exclude().parts().stream()
+            .filter(part -> !include.isEmpty() && part.words().isEmpty())
+            .flatMap(part -> part.prefixes().stream())
+            .collect(toSet());
     for (String id : include) {
       if (!included.add(id)) {
         throw badInclude(id, "more than once");
@@ -133,7 +141,7 @@ final class Questions {
         }
       }
     }
-    checkApart(included, request.exclude().segments(), "exclude.segments");
+    checkApart(included, request.exclude().allSegments(), "exclude.segments");
     checkApart(included, request.target().allOf(), "target.all_of");
     request.target().allOfAny().forEach(ids -> checkApart(included, ids, "target.all_of"));
     checkApart(included, request.target().anyOf(), "target.any_of");
@@ -152,10 +160,27 @@ final class Questions {
     return new Refusal(Reason.MALFORMED, "include has " + Limits.quoted(id) + " " + complaint);
   }
 
+  private static void requireSome(@Nullable Selection candidates, String path) {
+    require(
+        !Selection.NONE.equals(candidates),
+        path + " is empty; give prefixes, segments or words, or leave candidates out to allow all");
+  }
+
   private static Selection selection(JsonBody body, String field) {
-    List<String> words = SearchWords.split(field + ".words", body.text(field + ".words"));
+    var all = Selection.anyOf(body.objects(field).stream().map(path -> part(body, path)).toList());
+    if (Math.max(all.allPrefixes().size(), all.allSegments().size()) > Limits.LIST_IDS) {
+      throw new Refusal(
+          Reason.TOO_LARGE,
+          "%s holds more than %s IDs or prefixes in all"
+              .formatted(field, grouped(Limits.LIST_IDS)));
+    }
+    return all;
+  }
+
+  private static Selection part(JsonBody body, String path) {
+    List<String> words = SearchWords.split(path + ".words", body.text(path + ".words"));
     return new Selection(
-        body.ids(field + ".prefixes"), body.ids(field + ".segments"), String.join(" ", words));
+        body.ids(path + ".prefixes"), body.ids(path + ".segments"), String.join(" ", words));
   }
 
   private static Target target(JsonBody body) {

@@ -33,11 +33,12 @@ record ScopedPlan(PlanRequest asked, Scope scope) {
   /// A plan with nothing to pick tells them apart.
   private List<String> misread(
       PlanAnswer plan, Set<String> unmatched, Function<PlanRequest, PlanAnswer> solver) {
-    List<String> words = Stream.of(candidates(), asked.exclude()).map(Selection::words).toList();
+    List<String> words = parts().stream().map(Selection::words).toList();
+    List<String> excluded = asked.exclude().allSegments();
     List<String> doubtful =
         scope.prefixes().stream()
             .filter(unmatched::contains)
-            .filter(own -> words.contains(own) || asked.exclude().segments().contains(own))
+            .filter(own -> words.contains(own) || excluded.contains(own))
             .toList();
     if (doubtful.isEmpty()) {
       return doubtful;
@@ -58,8 +59,9 @@ record ScopedPlan(PlanRequest asked, Scope scope) {
     return doubtful.stream().filter(own -> !alone.unmatched().contains(own)).toList();
   }
 
-  private Selection candidates() {
-    return requireNonNullElse(asked.candidates(), Selection.NONE);
+  /// Those of the candidates, and then those of the exclusions.
+  private List<Selection> parts() {
+    return requireNonNullElse(asked.candidates(), Selection.NONE).or(asked.exclude()).parts();
   }
 
   private PlanRequest narrowed() {
@@ -73,13 +75,21 @@ record ScopedPlan(PlanRequest asked, Scope scope) {
     if (!asked.include().isEmpty()) {
       return asked.withPool(new Selection(List.of(), asked.include()), exclude);
     }
-    List<String> barred = exclude.prefixes().isEmpty() ? scope.prefixes() : exclude.prefixes();
-    return asked.withPool(
-        new Selection(barred, List.of(), exclude.words()),
-        new Selection(barred, exclude.segments(), exclude.words()));
+    return exclude.parts().stream()
+        .filter(part -> !part.prefixes().isEmpty())
+        .findFirst()
+        .map(
+            part ->
+                asked.withPool(new Selection(part.prefixes(), List.of(), part.words()), exclude))
+        .orElseGet(
+            () -> asked.withPool(whole, new Selection(scope.prefixes(), exclude.allSegments())));
   }
 
   private Selection narrowed(Selection selection) {
+    return Selection.anyOf(selection.parts().stream().map(this::narrowedPart).toList());
+  }
+
+  private Selection narrowedPart(Selection selection) {
     boolean wordsAlone = selection.prefixes().isEmpty() && !selection.words().isEmpty();
     List<String> prefixes = wordsAlone ? scope.prefixes() : scope.narrow(selection.prefixes());
     // Words that are left with no prefix would search every segment.
@@ -89,7 +99,7 @@ record ScopedPlan(PlanRequest asked, Scope scope) {
 
   /// What would be unmatched in the request as it was asked, if the scope were the whole cluster.
   private List<String> asWritten(Set<String> unmatched, List<String> misread) {
-    List<Selection> both = List.of(candidates(), asked.exclude());
+    List<Selection> both = parts();
     return Stream.of(
             both.stream()
                 .flatMap(selection -> selection.prefixes().stream())
@@ -97,10 +107,11 @@ record ScopedPlan(PlanRequest asked, Scope scope) {
                     prefix ->
                         scope.narrow(List.of(prefix)).stream()
                             .allMatch(each -> unmatched.contains(each) && !misread.contains(each))),
-            asked.exclude().segments().stream().filter(unmatched::contains),
+            asked.exclude().allSegments().stream().filter(unmatched::contains),
             both.stream()
                 .filter(
-                    each -> narrowed(each).words().isEmpty() || unmatched.contains(each.words()))
+                    each ->
+                        narrowedPart(each).words().isEmpty() || unmatched.contains(each.words()))
                 .map(Selection::words)
                 .filter(words -> !words.isEmpty()))
         .flatMap(Function.identity())

@@ -2,9 +2,14 @@ package reach.solver;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import reach.api.SearchWords;
 import reach.base.Deadline;
 import reach.manifest.ManifestReader;
 import reach.plan.Names;
@@ -25,8 +30,11 @@ final class WordSearch {
   /// A word has a set of IDs, and one of names both as it arrived and decoded.
   private static final int SETS_PER_WORD = 3;
 
+  /// Searches share one pass over the IDs and names for as long as their words' sets fit in this.
+  private static final long PASS_BYTES = 32 << 20;
+
   /// @param namesOf a snapshot whose names were searched, or 0 for none
-  private record Key(long namesOf, List<String> words) {}
+  private record Key(long namesOf, boolean normalized, List<String> words) {}
 
   private final Routes routes;
   private final Names names;
@@ -52,10 +60,16 @@ final class WordSearch {
         + matches.found().getSizeInBytes();
   }
 
+  /// Only a snapshot's level tells that every replica can normalize, and always will.
+  private static boolean normalizes(ManifestReader.Head head, long snapshot) {
+    return head.specAt(snapshot).level() != null;
+  }
+
   /// One query's searches, at one snapshot.
   final class At implements WordMatches.Finder {
     private final long snapshot;
     private final long describedAt;
+    private final boolean normalized;
     private final WorkLimit limit;
     private final Deadline deadline;
     private boolean used;
@@ -66,40 +80,89 @@ final class WordSearch {
       this.limit = limit;
       this.deadline = deadline;
       describedAt = head.describedAt();
+      normalized = normalizes(head, snapshot);
     }
 
     /// Whether what it found is also right for a later state of the log.
     boolean holdsAt(ManifestReader.Head later) {
-      return !used || later.describedAt() == describedAt;
+      return !used
+          || (later.describedAt() == describedAt
+              && normalizes(later, later.snapshot()) == normalized);
     }
 
     @Override
-    public WordMatches find(List<String> words) {
+    public Map<List<String>, WordMatches> find(Set<List<String>> searches) {
+      Map<List<String>, WordMatches> found = new HashMap<>();
+      if (searches.isEmpty()) {
+        return found;
+      }
       used = true;
-      long setBytes = (long) SETS_PER_WORD * words.size() * names.size() / Byte.SIZE;
-      limit.holdBytes(SizeTable.surveyBytes(names.size()) + setBytes);
-      var key = new Key(Math.min(describedAt, snapshot), words);
-      WordMatches known = recent.getIfPresent(key);
-      WordMatches matches = known == null ? search(words) : known.through(names.size(), names);
-      recent.put(key, matches);
-      return matches;
+      long setBytes = Math.max(1, names.size() / Byte.SIZE);
+      long passWords = Math.max(SearchWords.MAX_WORDS, PASS_BYTES / (SETS_PER_WORD * setBytes));
+      List<List<String>> pass = new ArrayList<>();
+      for (List<String> words : searches) {
+        WordMatches known = recent.getIfPresent(keyOf(words));
+        if (known != null) {
+          hold(found, 1);
+          keep(known.through(names.size(), names), found);
+          continue;
+        }
+        if (distinctWords(pass).size() + words.size() > passWords) {
+          search(pass, found);
+          pass.clear();
+        }
+        pass.add(words);
+      }
+      if (!pass.isEmpty()) {
+        search(pass, found);
+      }
+      return found;
     }
 
-    private WordMatches search(List<String> words) {
+    private Key keyOf(List<String> words) {
+      return new Key(Math.min(describedAt, snapshot), normalized, words);
+    }
+
+    private static List<String> distinctWords(List<List<String>> searches) {
+      return searches.stream().flatMap(List::stream).distinct().toList();
+    }
+
+    /// Reserves memory for what was found, and for some more sets of segments.
+    private void hold(Map<List<String>, WordMatches> found, int sets) {
+      long foundBytes =
+          found.values().stream().mapToLong(each -> each.found().getLongSizeInBytes()).sum();
+      int count = names.size();
+      limit.holdBytes(SizeTable.surveyBytes(count) + foundBytes + (long) sets * count / Byte.SIZE);
+    }
+
+    private void keep(WordMatches matches, Map<List<String>, WordMatches> found) {
+      recent.put(keyOf(matches.words()), matches);
+      found.put(matches.words(), matches);
+    }
+
+    private void search(List<List<String>> searches, Map<List<String>, WordMatches> found) {
+      List<String> words = distinctWords(searches);
+      hold(found, SETS_PER_WORD * words.size() + searches.size() - 1);
       CompletableFuture<List<Reply>> inNames = CompletableFuture.completedFuture(List.of());
       if (describedAt > 0) {
         // A segment can have a name before its first pair, which is when the sizes would bring it.
         syncNames.accept(deadline);
         Shards shards = routes.gather(snapshot, deadline);
-        var question = new Question.NamesWith(words, shards.groups());
+        var question = new Question.NamesWith(words, shards.groups(), normalized);
         inNames =
             CompletableFuture.supplyAsync(
                 () -> shards.ask(List.of(question)), Thread::startVirtualThread);
       }
       int count = names.size();
       var inIds =
-          WordMatches.inIds(words, names, 0, count, () -> deadline.check("the search by words"));
-      return WordMatches.of(words, count, inIds, Refusals.await(inNames));
+          WordMatches.inIds(
+              words, normalized, names, 0, count, () -> deadline.check("the search by words"));
+      var holders = WordMatches.inEither(count, inIds, Refusals.await(inNames));
+      for (List<String> each : searches) {
+        keep(
+            WordMatches.of(each, normalized, count, word -> holders.get(words.indexOf(word))),
+            found);
+      }
     }
   }
 }

@@ -75,6 +75,12 @@ class OpenApiTest extends WithGateway {
             fields.forEach((name, field) -> assertDescribes(properties.get(name), field));
             yield "object";
           }
+          case JsonBody.OneOrList(Fields each, int most, _) -> {
+            assertDescribes(schema.at("/oneOf/0"), each);
+            assertDescribes(schema.at("/oneOf/1/items"), each);
+            assertThat(schema.at("/oneOf/1/maxItems").intValue()).isEqualTo(most);
+            yield "";
+          }
         };
     assertThat(schema.path("type").asString()).isEqualTo(type);
   }

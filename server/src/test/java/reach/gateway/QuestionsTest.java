@@ -2,6 +2,7 @@ package reach.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,12 +11,17 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
+import reach.api.QuestionJson;
 import reach.api.Selection;
 import reach.api.Target;
 import reach.api.When;
@@ -58,6 +64,51 @@ class QuestionsTest {
   void anExcludedPrefixThatWordsNarrowMayHoldAnIncludedSegment() throws IOException {
     String json = "{'k': 1, 'include': ['a/1'], 'exclude': {'prefixes': ['a/'], 'words': 'bike'}}";
     assertThat(plan(json.replace('\'', '"')).include()).containsExactly("a/1");
+  }
+
+  @Test
+  void aListOfSelectionsIsSentAndSavedAsItWasRead() throws IOException {
+    String json =
+        """
+        {"k": 1, "candidates": [{"words": "auto"}, {"prefixes": ["t/"], "segments": ["s"]}],
+         "exclude": [{"prefixes": ["a/"], "words": "used"}, {"segments": ["x"]}]}
+        """;
+    PlanRequest request = plan(json);
+    assertThat(request.exclude().parts())
+        .containsExactly(
+            new Selection(List.of("a/"), List.of(), "used"),
+            new Selection(List.of(), List.of("x")));
+    Api.validate(Api.DOCUMENT.at("/components/schemas/PlanRequest"), json);
+    assertThat(plan(Json.write(QuestionJson.of(request)))).isEqualTo(request);
+    assertThat(Json.read(Json.write(request), PlanRequest.class)).isEqualTo(request);
+
+    var effort = new PlanAnswer.Effort(1, 0, 0, 0, 0, 0);
+    byte[] saved =
+        Json.write(new PlanAnswer(1, 0, 0, 0, true, List.of(), effort, null).withQuestion(request));
+    assertThat(Json.MAPPER.readTree(saved).get("question")).isEqualTo(Json.MAPPER.readTree(json));
+    assertThat(Json.read(saved, PlanAnswer.class).question()).isEqualTo(request);
+  }
+
+  @Test
+  void oneSelectionIsWrittenAsTheEarlierReleaseReadsIt() throws IOException {
+    PlanRequest request = plan("{\"k\": 1, \"exclude\": [{}, {\"prefixes\": [\"a\"]}]}");
+    assertThat(request.usesUnions()).isFalse();
+    assertThat(Json.MAPPER.valueToTree(request).get("exclude").toString())
+        .isEqualTo("{\"prefixes\":[\"a\"],\"segments\":[]}");
+  }
+
+  @Test
+  void aListHoldsUpTo32SelectionsAndAsManyIdsAsOne() throws IOException {
+    IntFunction<String> words =
+        count ->
+            IntStream.range(0, count)
+                .mapToObj(i -> "{\"words\": \"w" + i + "\"}")
+                .collect(joining(",", "{\"k\": 1, \"exclude\": [", "]}"));
+    assertThat(plan(words.apply(32)).exclude().parts()).hasSize(32);
+    assertRefused(words.apply(33).getBytes(UTF_8), Reason.TOO_LARGE, "exclude holds more than 32");
+    var halves = Stream.of("a", "b").map(id -> Map.of("segments", Collections.nCopies(50_001, id)));
+    assertRefused(
+        Json.write(Map.of("k", 1, "exclude", halves.toList())), Reason.TOO_LARGE, "100,000 IDs");
   }
 
   @Test
@@ -111,6 +162,15 @@ class QuestionsTest {
           {"k": 1, "include": ["\\ud800"]}               | include[0] holds half of a surrogate
           {"k": 1, "candidates": {}}                     | candidates is empty
           {"k": 1, "candidates": {"segments": []}}       | candidates is empty
+          {"k": 1, "candidates": []}                     | candidates is empty
+          {"k": 1, "candidates": [{"words": "a"}, {}]}   | candidates[1] is empty
+          {"k": 1, "exclude": "a"}                       | exclude must be an object, or a list
+          {"k": 1, "exclude": [{"words": "a"}, null]}    | exclude[1] must be an object
+          {"k": 1, "exclude": [[{"words": "a"}]]}        | exclude[0] must be an object
+          {"k": 1, "exclude": [{}, {"word": "a"}]}       | unknown field "exclude[1].word"
+          {"k": 1, "exclude": {"any_of": []}}            | unknown field "exclude.any_of"
+          {"k": 1, "include": ["a"], "exclude": [{"words": "w"}, {"prefixes": ["a"]}]} | exclude.prefixes has "a"
+          {"k": 1, "include": ["a"], "exclude": [{"words": "w"}, {"segments": ["a"]}]} | so does exclude.segments
           {"k": 1, "snapshot": 1, "min_snapshot": 1}     | snapshot and min_snapshot
           {"k": 1, "include": ["a", "b"]}                | include has 2 segments, but k is 1
           {"k": 2, "include": ["a", "a"]}                | include has "a" more than once

@@ -104,7 +104,11 @@ class TeamTokensTest extends WithStores {
                 }));
     assertThat(filters)
         .as("the lists that ScopedPlan narrows")
-        .containsExactlyInAnyOrder("{'candidates':{'prefixes':%s}}", "{'exclude':{'prefixes':%s}}");
+        .containsExactlyInAnyOrder(
+            "{'candidates':{'prefixes':%s}}",
+            "{'exclude':{'prefixes':%s}}",
+            "{'candidates':[{'words':'w'},{'prefixes':%s}]}",
+            "{'exclude':[{'words':'w'},{'prefixes':%s}]}");
     assertThat(server.asked).isEmpty();
     assertThat(server.blocks).hasSize(1);
   }
@@ -326,6 +330,9 @@ class TeamTokensTest extends WithStores {
     if (shape instanceof Fields(Map<String, Shape> fields)) {
       fields.forEach(
           (name, field) -> forEachField(field, body.formatted("{'" + name + "':%s}"), visitor));
+    } else if (shape instanceof JsonBody.OneOrList objects) {
+      forEachField(objects.each(), body, visitor);
+      forEachField(objects.each(), body.formatted("[{'words':'w'},%s]"), visitor);
     } else {
       visitor.accept(body, shape);
     }

@@ -134,7 +134,7 @@ class BudgetsIT extends WithCluster {
         .contains(
             "2    300    200    600  400.00  1.00  a/fair",
             "Cost: 400.00 (exact) of a budget of 1,200.00",
-            "of the best possible reach within the budget. 95% of the yardstick's is proved.",
+            "of the best possible reach within the budget. 95% of the reach of taking the best buy at each step is proved.",
             "Left out: 1 candidate with no cpm.");
     assertThat(plan(options + " --csv")).contains("name,cpm,cost\n", ",false,,0.5,200\n");
     Path saved = Files.writeString(temp.resolve("plan.json"), plan(options + " --json"));

@@ -186,8 +186,8 @@ class PageIT {
   @CsvSource({
     "false, 1020, Too close to tell",
     "false, 975, Too close to tell",
-    "false, 1040, −3.8%",
-    "false, 960, +4.2%",
+    "false, 1040, ≈−3.8%",
+    "false, 960, ≈+4.2%",
     "true, 1010, −1%"
   })
   void onlyADifferenceOutsideTheMarginIsALossOrAGain(boolean exact, int largest, String shown) {
@@ -607,7 +607,9 @@ class PageIT {
     browser.find("#pool").sendKeys("wide");
     run(1);
     browser.awaitText("#reach-note", " to ");
-    assertThat(browser.find("#picks .gain").getText()).startsWith("≈");
+    assertThat(browser.texts("#reach, #share-reached, #picks .gain"))
+        .hasSize(3)
+        .allMatch(text -> text.startsWith("≈"));
     browser.awaitText("#estimated", "≈ marks an estimate");
     browser.find("#download").click();
     Path csv = folder.resolve("plan-snapshot-" + client.snapshot() + ".csv");
@@ -991,6 +993,161 @@ class PageIT {
     browser.awaitText("#reach", "100");
     browser.find("#exclude").sendKeys("cars/n", Keys.ENTER, Keys.ENTER);
     eventually(() -> assertThat(browser.texts("#picks .id")).containsExactly("cars/copy"));
+  }
+
+  @Test
+  void everySetOfWordsIsKeptInTheFormALinkAndASavedPlan() {
+    browser.awaitText("#blank", "No plan yet");
+    addWords("#pool", "new", "used", "ohio", "copy");
+    addWords("#exclude", "used", "copy");
+    browser.find("#exclude").sendKeys("geo/", Keys.ENTER);
+    run(9);
+    browser.awaitText("#plan-title", "1 segment: the pool has no more");
+    assertThat(browser.texts("#picks .id")).containsExactly("cars/new");
+    List<String> chips = browser.texts(".chips bdi");
+    assertThat(chips).hasSize(7);
+
+    Path saved = save();
+    browser.open(sharedLink());
+    browser.awaitText("#plan-title", "1 segment: the pool has no more");
+    assertThat(browser.texts(".chips bdi")).hasSameElementsAs(chips);
+    assertThat(browser.texts("#narrowed, #stale")).containsOnly("");
+    browser.open(page);
+    choose("#open", saved);
+    browser.awaitText("#opened-note", "saved picks");
+    assertThat(browser.texts(".chips bdi")).hasSameElementsAs(chips);
+  }
+
+  @Test
+  void aSavedPlansSelectionsEachKeepTheirOwnPrefixes() throws IOException {
+    String pool =
+        "[{'prefixes': ['cars/'], 'words': 'o'}, {'prefixes': ['geo/']}, {'words': 'used'}]";
+    choose(
+        "#open",
+        savedPlan(
+            "'candidates': "
+                + pool
+                + ", 'exclude': [{'prefixes': ['geo/'], 'words': 'o'}, {'words': 'nil'}]",
+            "cars/new"));
+    browser.awaitText("#opened-note", "saved picks");
+    run(9);
+    browser.awaitText("#unmatched", "nil");
+    assertThat(browser.texts("#picks .id")).containsExactly("cars/copy", "cars/used");
+    browser.open(sharedLink());
+    browser.awaitText("#snapshot-note", "Pinned by the link");
+    assertThat(browser.texts("#picks .id")).containsExactly("cars/copy", "cars/used");
+
+    browser.open(page + "#k=1&exclude_or=%5B1&v=2");
+    browser.awaitText("#problem", "This link is damaged");
+    browser.open(
+        page
+            + IntStream.range(0, 33)
+                .mapToObj("&exclude_words=w%d"::formatted)
+                .collect(Collectors.joining("", "#k=1", "&v=1")));
+    browser.awaitText("#problem", "“Never pick” holds more than 32 selections. Each set of words");
+  }
+
+  @Test
+  void anotherTokenChangesNoPicksUnannounced() {
+    String team = client.createToken(new TokenRequest("next", "planner", List.of("cars/u"), null));
+    for (String later : List.of(team, token)) {
+      browser.open(page + "#token=" + (later.equals(team) ? token : team));
+      browser.awaitText("#blank", "No plan yet");
+      changeAnswers("exact: JSON.parse(init.body).exact === true");
+      run(1);
+      browser.awaitText("#picks .id", later.equals(team) ? "cars/new" : "cars/used");
+      browser.script("localStorage.setItem('reach.token', arguments[0])", later);
+      browser.find("#exact").click();
+      browser.awaitText("#reach-note", "Counted exactly");
+      assertThat(browser.texts("#picks .id")).containsExactly("cars/used");
+      assertThat(browser.find("#cut").isDisplayed()).isEqualTo(later.equals(team));
+    }
+  }
+
+  @Test
+  void aComparisonHasTheHeadlinesEstimateUnlessItSaysThatItsDataIsNewer() throws IOException {
+    Path saved = savedPlan("'target': {}", "cars/new");
+    changeAnswers("exact: false, reach: 101");
+    choose("#open", saved);
+    browser.awaitText("#reach", "101");
+    ingest(rows("cars/new", 0, 1));
+    browser.intercept(
+        "v1/reach",
+        "async (url, init) => Response.json({...await (await realFetch(url, init)).json(), exact: false})");
+    choose("#compare", saved);
+    browser.awaitText("#overlap", "This plan 1 ≈101");
+
+    browser.intercept(
+        "v1/reach",
+        "async (url, init) => JSON.parse(init.body).snapshot === %s ? new Response('', {status: 410}) : realFetch(url, init)"
+            .formatted(browser.find("#snapshot").getText()));
+    choose("#compare", saved);
+    browser.awaitText("#overlap", "This plan, on newer data 1 100");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'none_of': ['lost/1', 'geo/ohio']|80",
+        "'any_of': ['lost/1', 'geo/ohio']|20",
+        "'all_of': [['lost/1', 'geo/ohio'], 'cars/copy']|10",
+        "'all_of': ['lost/1', 'geo/ohio']|0",
+        "'any_of': ['lost/1']|0"
+      })
+  void aPlanWhoseTargetHasLostASegmentIsOpenedAndCompared(String target, int reach)
+      throws IOException {
+    Path saved = savedPlan("'target': {" + target + "}", "cars/new");
+    choose("#open", saved);
+    browser.awaitText(
+        reach > 0 ? "#opened-note" : "#blank", "“lost/1”, which no household is in now");
+    assertThat(browser.texts("#reach")).containsExactly(reach > 0 ? String.valueOf(reach) : "");
+
+    browser.open(page + "#k=1&pool=cars/new&v=1");
+    browser.awaitText("#reach", "100");
+    choose("#compare", saved);
+    browser.awaitText("#overlap-note", "“lost/1”");
+    assertThat(browser.texts("#overlap tbody tr"))
+        .contains("written.json 1 " + reach, "In both 1 " + reach);
+  }
+
+  @Test
+  void aPlanIsComparedAfterItsOwnTargetWasDeleted() throws IOException {
+    ingest(rows("fleeting/1", 0, 5));
+    browser.open(page + "#k=1&pool=cars/new&none_of=fleeting/1&v=1");
+    browser.awaitText("#reach", "95");
+    client.deleteSegments(new Selection(List.of(), List.of("fleeting/1")));
+    choose("#compare", savedPlan("'target': {}", "cars/copy"));
+    browser.awaitText("#overlap", "In both 0 85");
+  }
+
+  @Test
+  void aRivalThatIsOverTheBudgetMakesNoGain() {
+    changeAnswers(
+        "question: {k: 2, budget: 5}, comparison: {target_households: 180, largest_reach: 0}");
+    run(2);
+    browser.awaitText("#lift-note", "no one within the budget");
+    assertThat(browser.texts("#lift")).containsExactly("No comparison");
+  }
+
+  @Test
+  void aPhoneShowsTheReachAfterARun() {
+    browser.onPhone(
+        () -> {
+          browser.find("#exclude").sendKeys("nil/", Keys.ENTER);
+          run(2);
+          browser.awaitText("#reach", "150");
+          assertThat(List.of("#unmatched-title", "#reach")).allMatch(browser::shows);
+        });
+  }
+
+  private static void addWords(String box, String... sets) {
+    for (String words : sets) {
+      browser.find(box).sendKeys(words);
+      browser.awaitText(box + "-options", "All with “" + words + "”");
+      browser.press(Keys.ARROW_DOWN, Keys.ENTER);
+    }
   }
 
   @Test

@@ -432,7 +432,7 @@ public final class ManifestMachine implements StateMachine {
         return Result.of(requests.erasures().purgedThrough());
       }
       case Command.ActivateSpec(int number, SketchSpec spec) -> {
-        return Result.of(activate(number, spec, strict));
+        return Result.of(activate(number, spec, layout.view().level(), strict));
       }
       case Command.Tick(long from, long to, int configured) -> {
         if (from == timeline.timeMillis() && to > from) {
@@ -445,7 +445,7 @@ public final class ManifestMachine implements StateMachine {
       case Command.Boot boot -> {
         return Result.of(boot(boot));
       }
-      case Command.RaiseLevel(int level) -> change(ViewChanges.raiseLevel(layout, level, levels));
+      case Command.RaiseLevel(int level) -> raiseLevel(level, strict);
       case Command.Truncate(long decidedOn, long through) -> {
         expectEpoch(decidedOn);
         log.truncate(through);
@@ -528,6 +528,7 @@ public final class ManifestMachine implements StateMachine {
         if (history == null) {
           found(id, spec);
           change(ViewChanges.atLeastAt(layout.view(), Objects.requireNonNullElse(level, 0)));
+          timeline = timeline.madeAt(layout.view().level());
           barEarlierFences(strict);
         }
       }
@@ -655,8 +656,22 @@ public final class ManifestMachine implements StateMachine {
     return founded;
   }
 
+  /// From the third level on, the snapshots of a new level get a spec of their own.
+  private void raiseLevel(int level, boolean strict) {
+    View raised = ViewChanges.raiseLevel(layout, level, levels);
+    if (level >= FormatLevel.THIRD && level > layout.view().level()) {
+      Restore restore = raised.restore();
+      if (isEmpty() || (restore != null && !restore.whole())) {
+        timeline = timeline.madeAt(level);
+      } else {
+        var _ = activate(newestSpec().number() + 1, newestSpec().spec(), level, strict);
+      }
+    }
+    change(raised);
+  }
+
   /// The spec begins with an empty snapshot. Solvers rely on that to notice it in the stream.
-  private long activate(int number, SketchSpec spec, boolean strict) {
+  private long activate(int number, SketchSpec spec, int level, boolean strict) {
     for (ActiveSpec active : timeline.specs()) {
       if (active.number() == number && active.spec().equals(spec)) {
         return active.sinceSnapshot();
@@ -666,7 +681,7 @@ public final class ManifestMachine implements StateMachine {
       throw new Refusal(Reason.STALE, "another rollout took spec number " + number);
     }
     skipIfFirst(strict);
-    var next = new ActiveSpec(number, log.snapshot() + 1, spec);
+    var next = new ActiveSpec(number, log.snapshot() + 1, spec).madeAt(level);
     timeline = isRaised() ? timeline.withKeepingPins(next) : timeline.with(next, strict);
     return log.appendEmpty(strict ? era : 0);
   }
@@ -693,7 +708,8 @@ public final class ManifestMachine implements StateMachine {
     expiry = expiry.under(List.of());
     // The backup's cluster may have used them.
     unusedThrough = 0;
-    timeline = timeline.from(origin, new ActiveSpec(begin.specNumber(), origin, begin.spec()));
+    var restored = new ActiveSpec(begin.specNumber(), origin, begin.spec());
+    timeline = timeline.from(origin, restored.madeAt(layout.view().level()));
     change(layout.view().withRestore(restore));
     skip(envelope.strict(), era);
   }

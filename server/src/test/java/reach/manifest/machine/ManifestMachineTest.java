@@ -27,6 +27,7 @@ import reach.manifest.Progress;
 import reach.manifest.Token;
 import reach.runtime.Versioned;
 import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 import reach.wire.WireWriter;
 
 class ManifestMachineTest {
@@ -57,6 +58,34 @@ class ManifestMachineTest {
     return machine
         .audit(new Audit.Request("n0", List.of(commit.block().id()), List.of()))
         .garbage();
+  }
+
+  @Test
+  void anUpgradeBeginsASnapshotAtTheNewLevelAndEarlierOnesKeepTheirs() {
+    apply(new Command.Found("id", SketchSpec.DEFAULT, FormatLevel.SECOND));
+    machine.layout().members().forEach(node -> apply(new Command.Boot(node, null, null)));
+    long before = apply(commit(1, 11)).number();
+
+    apply(new Command.RaiseLevel(FormatLevel.THIRD));
+    machine.restore(machine.save());
+    ManifestReader.Head head = apply(new Command.RaiseLevel(FormatLevel.THIRD)).head();
+
+    assertThat(head.snapshot()).isEqualTo(before + 1);
+    assertThat(head.specAt(before).level()).isNull();
+    assertThat(head.specAt(before + 1))
+        .isEqualTo(
+            new ManifestReader.ActiveSpec(2, before + 1, SketchSpec.DEFAULT, FormatLevel.THIRD));
+    assertThat(apply(new Command.ActivateSpec(3, SEVEN)).specs().getLast().level())
+        .isEqualTo(FormatLevel.THIRD);
+  }
+
+  @Test
+  void anEmptyClusterStaysAtSnapshotZeroWhenItIsUpgraded() {
+    apply(new Command.Found("id", SketchSpec.DEFAULT, FormatLevel.SECOND));
+    machine.layout().members().forEach(node -> apply(new Command.Boot(node, null, null)));
+    ManifestReader.Head head = apply(new Command.RaiseLevel(FormatLevel.THIRD)).head();
+    assertThat(head.snapshot()).isZero();
+    assertThat(head.specAt(0).level()).isEqualTo(FormatLevel.THIRD);
   }
 
   @Test

@@ -55,7 +55,7 @@ final class DetailAnswers {
 
   static List<RoaringBitmap> match(
       Question.NamesWith question, Store store, long snapshot, Runnable checkpoint) {
-    var sieve = new WordSieve(question.words());
+    var sieve = new WordSieve(question.words(), question.normalized());
     int[] seen = {0};
     try (DetailReader details = store.details(snapshot)) {
       details.forEach(
