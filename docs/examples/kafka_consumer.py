@@ -28,6 +28,7 @@ from reach_client import Reach, Refused
 
 FIELDS = ("segment", "household", "op")
 DIGEST = re.compile("[0-9A-Fa-f-]{32,}")
+BASE64 = re.compile("(?:[A-Za-z0-9+/_-]{22}|[A-Za-z0-9+/_-]{86})(?:==)?|(?:[A-Za-z0-9+/_-]{27}|[A-Za-z0-9+/_-]{43})=?")
 POLL_MESSAGES = 50_000
 OLDEST_SECONDS = 366 * 86_400  # Twice the longest rule of expiry. All older messages share one day.
 SIGN_SECONDS = 600  # How often it leaves signs of its messages in the cluster.
@@ -362,8 +363,13 @@ class Backlog:
         return {each.partition: each.offset for each in places}
 
     def key_of(self, change):
-        folds = DIGEST.fullmatch(change.household) and not self.group.options.verbatim_ids
-        return hash((change.segment, change.household.lower() if folds else change.household, change.op))
+        """The same for all spellings that Reach may take for one household."""
+        household = change.household
+        if DIGEST.fullmatch(household):
+            household = household if self.group.options.verbatim_ids else household.lower()
+        elif BASE64.fullmatch(household):
+            household = base64.urlsafe_b64decode(household.rstrip("=") + "==").hex()
+        return hash((change.segment, household, change.op))
 
     def catch_up(self):
         ends = self.group.offsets_at(OffsetSpec.latest())

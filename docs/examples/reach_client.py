@@ -146,7 +146,7 @@ class Reach:
         return self.change("/v1/tokens", json.dumps(wanted), {})["token"]
 
     def digests(self):
-        """The cluster's lengths of digest or UUID, and the case of each."""
+        """The cluster's lengths of digest or UUID, and the case and form of each."""
         return self.call("/v1/digests", None, {})
 
     def set_digest_case(self, length, case, force=False):

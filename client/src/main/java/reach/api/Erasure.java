@@ -9,10 +9,9 @@ import org.jspecify.annotations.Nullable;
 /// @param snapshot the first without them
 /// @param found how many of the distinct IDs had a pair, or null if the shards could not say. None
 ///   means that the list is probably not in the cluster's form of ID.
-/// @param erasedBefore how many were erased already, which says nothing of their form. Until a
-///   cluster is upgraded from 0.7.0, it is null and `found` counts them.
+/// @param erasedBefore how many were erased already, which says nothing of their form.
 /// @param inOtherEncoding how many are digests that still have pairs in Base64 and were given in
-///   hexadecimal, or the reverse. It is null in place of 0.
+///   hexadecimal, or the reverse. It is null in place of 0. Only release 0.8.0 leaves any.
 public record Erasure(
     String erasure,
     long snapshot,

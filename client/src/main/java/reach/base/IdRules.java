@@ -91,14 +91,6 @@ public final class IdRules {
   private static final Pattern DIGEST_AND_SOURCE =
       Pattern.compile("\\p{XDigit}{32,} (?:-|[ *]\\S.*)|[\\w/-]* ?\\(.*\\) ?= \\p{XDigit}{32,}");
 
-  private static final Pattern BASE64_DIGEST =
-      Pattern.compile("(?:[\\w+/-]{22}|[\\w+/-]{86})==|(?:[\\w+/-]{27}|[\\w+/-]{43})=");
-
-  /// The last character has bits to spare, which an encoder leaves at 0.
-  private static final Pattern UNPADDED_DIGEST =
-      Pattern.compile(
-          "(?:[\\w+/-]{21}|[\\w+/-]{85})[AQgw]|(?:[\\w+/-]{26}|[\\w+/-]{42})[AEIMQUYcgkosw048]");
-
   private static final Artifact[] ARTIFACTS = Artifact.values();
   private static final int QUOTED_CHARACTERS = 60;
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
@@ -208,15 +200,17 @@ public final class IdRules {
     return (lower == 0 ? 0 : DigestCases.LOWER) | (upper == 0 ? 0 : DigestCases.UPPER);
   }
 
-  /// Whether an ID is the padded Base64 of as many bytes as MD5, SHA-1, SHA-256 or SHA-512 gives.
-  public static boolean isBase64Digest(byte[] bytes, int from, int length) {
-    return bytes[from + length - 1] == '='
-        && BASE64_DIGEST.matcher(new String(bytes, from, length, UTF_8)).matches();
-  }
-
-  /// The same with or without padding, which some random IDs pass for too.
-  public static boolean mayBeBase64Digest(String id) {
-    return BASE64_DIGEST.matcher(id).matches() || UNPADDED_DIGEST.matcher(id).matches();
+  /// Whether an ID of eight bytes or more has only hexadecimal digits.
+  public static boolean isHex(byte[] bytes, int from, int length) {
+    int end = from + length;
+    for (int at = from; at < end; at += Long.BYTES) {
+      long word = (long) WORD.get(bytes, Math.min(at, end - Long.BYTES));
+      if (((within(word, 'a', 'f') | within(word, 'A', 'F') | within(word, '0', '9')) & ~word)
+          != TOP_BITS) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /// Whether an ID is the hexadecimal digits of a hash.

@@ -26,9 +26,11 @@ import reach.api.BatchOption;
 import reach.api.CommitReceipt;
 import reach.api.DetailReceipt;
 import reach.api.DigestCase;
+import reach.api.DigestForm;
 import reach.api.DigestSettings;
 import reach.api.Erasure;
 import reach.api.ExpiryRule;
+import reach.api.FormSetting;
 import reach.api.IssuedToken;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
@@ -344,6 +346,14 @@ public final class ReachClient implements AutoCloseable {
     return change("POST", "/v1/erasures" + query, Map.of("households", households), Erasure.class);
   }
 
+  /// Repeats an erasure that the shards were too slow to count. The answer counts the pairs from
+  /// before the first, for as long as that snapshot can be pinned.
+  public Erasure eraseAgain(String erasure, List<String> households, Set<BatchOption> options) {
+    String query = with(options, new StringJoiner("&", "?", "").setEmptyValue(""));
+    var body = new TreeMap<>(Map.of("households", households, "repeats", erasure));
+    return change("POST", "/v1/erasures" + query, body, Erasure.class);
+  }
+
   /// Whether no disk of the cluster holds the pairs of this erasure, or of an earlier one.
   public boolean isPurged(String erasure) {
     return get("/v1/erasures/" + encode(erasure), Purge.class).purged();
@@ -380,6 +390,16 @@ public final class ReachClient implements AutoCloseable {
   public void setDigestCase(int length, DigestCase letterCase, boolean force) {
     var body = Map.of("length", length, "case", letterCase, "force", force);
     change("POST", "/v1/digests", body, DigestSettings.Length.class);
+  }
+
+  /// Sets the form to which digests of a length are converted.
+  ///
+  /// @param length in hexadecimal digits: 32, 40, 64 or 128
+  /// @param force whether to go on though digests may be stored in another form, which is otherwise
+  ///   refused as `CONFLICT`
+  public void setDigestForm(int length, DigestForm form, boolean force) {
+    var body = Map.of("length", length, "form", form, "force", force);
+    change("POST", "/v1/digests", body, FormSetting.class);
   }
 
   /// Issues a token, and returns its secret, which cannot be had again.

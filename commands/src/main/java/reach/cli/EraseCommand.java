@@ -78,14 +78,8 @@ public final class EraseCommand implements Callable<Integer> {
   private final AtomicLong inOtherEncoding = new AtomicLong();
   private final AtomicLong uncounted = new AtomicLong();
 
-  /// The requests that left pairs in another encoding, or may have.
-  private final Spool withTwins = new Spool();
-
-  private volatile boolean hasBase64;
-  private volatile boolean hasOtherThanBase64;
-
-  /// Whether the shards never said if some digests have pairs in another encoding.
-  private boolean twinsAreUnknown;
+  /// The requests that the shards were too slow to count.
+  private final Spool toRecount = new Spool();
 
   private int silentRepeats;
 
@@ -104,7 +98,7 @@ public final class EraseCommand implements Callable<Integer> {
               return report(client.isPurged(status));
             }
             try (var before = new SnapshotBefore(client::snapshot);
-                withTwins) {
+                toRecount) {
               return eraseAll(client, before);
             } catch (IOException e) {
               throw new UncheckedIOException(e);
@@ -130,7 +124,7 @@ public final class EraseCommand implements Callable<Integer> {
       return Terminal.FAILED;
     }
     require(last != null, "the files list no households");
-    recountTwins(client);
+    recount(client);
     Erasure erasure = requireNonNull(last);
     Terminal.result(
         "Erased %s. %s Snapshot %d no longer holds them."
@@ -143,25 +137,27 @@ public final class EraseCommand implements Callable<Integer> {
     return exitCode;
   }
 
-  /// @param twins 0 if the shards did not say
-  record Twinned(List<String> households, int twins) {}
+  record Uncounted(String erasure, List<String> households) {}
 
-  /// A later request may have named the other encoding, which only a repeat can tell.
-  private void recountTwins(ReachClient client) throws IOException {
-    withTwins.forEach(
+  /// Only a count can clear a list whose form looks foreign, so it asks until somebody is found.
+  private void recount(ReachClient client) throws IOException {
+    if (uncounted.get() == 0 || found.get() > 0 || allowUnknown || !hasForeignForm(client)) {
+      return;
+    }
+    toRecount.forEach(
         bytes -> {
-          Twinned first = Json.read(bytes, Twinned.class);
-          while (silentRepeats < MOST_SILENT_REPEATS) {
-            Erasure again = client.erase(first.households(), files.waivedRules());
+          Uncounted first = Json.read(bytes, Uncounted.class);
+          while (found.get() == 0 && silentRepeats < MOST_SILENT_REPEATS) {
+            Erasure again =
+                client.eraseAgain(first.erasure(), first.households(), files.waivedRules());
             if (again.found() != null) {
               silentRepeats = 0;
-              inOtherEncoding.addAndGet(requireNonNullElse(again.inOtherEncoding(), 0));
+              uncounted.addAndGet(-Set.copyOf(first.households()).size());
+              count(again, first.households());
               return;
             }
             silentRepeats++;
           }
-          inOtherEncoding.addAndGet(first.twins());
-          twinsAreUnknown = true;
         });
   }
 
@@ -173,11 +169,8 @@ public final class EraseCommand implements Callable<Integer> {
     }
     if (sought.get() > 0) {
       Terminal.result(
-          "Found %s of %s in the cluster, with pairs%s."
-              .formatted(
-                  Words.grouped(found.get()),
-                  Words.grouped(sought.get()),
-                  requireNonNull(last).erasedBefore() == null ? " or erased before" : ""));
+          "Found %s of %s in the cluster, with pairs."
+              .formatted(Words.grouped(found.get()), Words.grouped(sought.get())));
     }
     if (erasedBefore.get() > 0) {
       Terminal.result(
@@ -186,22 +179,26 @@ public final class EraseCommand implements Callable<Integer> {
     }
     if (inOtherEncoding.get() > 0) {
       Terminal.error(
-          "the cluster still has %s of these digests in another encoding; write the list as they were loaded, in hexadecimal or in Base64 with the same alphabet and padding, and erase that"
+          "a gateway on 0.8.0 left %s of these digests in another encoding; repeat this once it is upgraded, or write the list as they were loaded, in hexadecimal or in Base64 with the same alphabet and padding, and erase that"
               .formatted(Words.grouped(inOtherEncoding.get())));
       return Terminal.FAILED;
     }
-    if (twinsAreUnknown && mayHaveForeignEncoding(client.digests())) {
-      Terminal.error(
-          "the cluster may still have these digests in another encoding, such as hexadecimal in place of Base64; repeat the command once the shards answer");
-      return Terminal.FAILED;
-    }
-    boolean foundNobody = sought.get() > 0 && erasedBefore.get() == 0;
-    if (found.get() > 0 || allowUnknown || (!foundNobody && !hasForeignForm(client))) {
+    if (found.get() > 0 || allowUnknown) {
       return 0;
     }
-    Terminal.error(
+    boolean foundNobody = sought.get() > 0 && erasedBefore.get() == 0;
+    if (!foundNobody && !hasForeignForm(client)) {
+      return 0;
+    }
+    String doubt =
         (uncounted.get() > 0 ? "it is not known whether any" : "no")
-            + " pair was taken out, though these IDs are now barred. Check that they have the cluster's form, such as SHA-256 digests in place of addresses, or pass --allow-unknown");
+            + " pair was taken out, though these IDs are now barred. Check that they have the cluster's form, such as SHA-256 digests in place of addresses";
+    if (sought.get() == 0 && forms.contains(ADDRESS)) {
+      // A cluster may have addresses beside its digests, and only the shards know.
+      Terminal.note(doubt);
+      return 0;
+    }
+    Terminal.error(doubt + ", or pass --allow-unknown");
     return Terminal.FAILED;
   }
 
@@ -216,12 +213,6 @@ public final class EraseCommand implements Callable<Integer> {
     return settings.otherLengths() != DigestCase.UNKNOWN
         && hasHashes(settings)
         && forms.stream().noneMatch(settings::lists);
-  }
-
-  /// Only the shards know the alphabet and padding of the cluster's Base64.
-  private boolean mayHaveForeignEncoding(DigestSettings settings) {
-    return (hasBase64 && (!hasOtherThanBase64 || hasHashes(settings)))
-        || forms.stream().anyMatch(form -> DigestCases.isHashLength(form) && !settings.lists(form));
   }
 
   private static boolean hasHashes(DigestSettings settings) {
@@ -243,23 +234,19 @@ public final class EraseCommand implements Callable<Integer> {
       last = erasure;
       some.forEach(id -> forms.add(formOf(id)));
       erased.addAndGet(some.size());
-      (erasure.found() == null ? uncounted : sought).addAndGet(Set.copyOf(some).size());
-      found.addAndGet(requireNonNullElse(erasure.found(), 0));
-      erasedBefore.addAndGet(requireNonNullElse(erasure.erasedBefore(), 0));
-      boolean inBase64 = some.stream().anyMatch(IdRules::mayBeBase64Digest);
-      if (inBase64) {
-        hasBase64 = true;
-      }
-      if (!some.stream().allMatch(IdRules::mayBeBase64Digest)) {
-        hasOtherThanBase64 = true;
-      }
-      boolean hasDigests = inBase64 || some.stream().anyMatch(IdRules::isHexDigest);
-      int twins = requireNonNullElse(erasure.inOtherEncoding(), 0);
-      if (twins > 0 || (erasure.found() == null && hasDigests)) {
-        withTwins.add(Json.write(new Twinned(some, twins)));
+      count(erasure, some);
+      if (erasure.found() == null) {
+        toRecount.add(Json.write(new Uncounted(erasure.erasure(), some)));
       }
     }
     return requireNonNull(last).snapshot();
+  }
+
+  private void count(Erasure erasure, List<String> households) {
+    (erasure.found() == null ? uncounted : sought).addAndGet(Set.copyOf(households).size());
+    found.addAndGet(requireNonNullElse(erasure.found(), 0));
+    erasedBefore.addAndGet(requireNonNullElse(erasure.erasedBefore(), 0));
+    inOtherEncoding.addAndGet(requireNonNullElse(erasure.inOtherEncoding(), 0));
   }
 
   private static int report(boolean purged) {

@@ -1,5 +1,7 @@
 package reach.load;
 
+import reach.api.DigestForm;
+import reach.api.DigestText;
 import reach.wire.Checksum;
 
 /// Divides a load's pairs among lanes, each of which fills batches of its own.
@@ -28,7 +30,7 @@ record Lanes(int count, boolean serial, Chooser chooser) {
 
   /// The same bytes for all spellings that a cluster may fold into one household.
   private static byte[] caseless(byte[] id) {
-    byte[] bytes = id.clone();
+    byte[] bytes = DigestText.converted(id, DigestForm.HEX).clone();
     for (int at = 0; at < bytes.length; at++) {
       bytes[at] |= CASE_BIT;
     }

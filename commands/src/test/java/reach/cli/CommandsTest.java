@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 import reach.api.SegmentList;
 import reach.api.Selection;
@@ -592,24 +591,12 @@ class CommandsTest {
   }
 
   @Test
-  void anErasureThatTheShardsWereSlowToCountStillHasItsEncodingChecked() throws IOException {
-    String answer = "{\"erasure\":\"e\",\"snapshot\":9,\"found\":#}";
-    var asked = new AtomicInteger();
-    Function<FakeGateway.Request, FakeGateway.Reply> gateway =
-        _ ->
-            new FakeGateway.Reply(
-                200,
-                answer.replace(
-                    "#", asked.getAndIncrement() < 3 ? "null" : "0,\"in_other_encoding\":1"));
-    Path list = Files.writeString(folder.resolve("a.csv"), "q6urq6urq6urq6urq6urqw==\n");
-    assertThat(run(new EraseCommand(), gateway, list.toString()).err()).contains("still has 1");
-  }
-
-  @Test
-  void whileTheShardsAreAwayOnlyAnErasureInTheClustersEncodingSucceeds() throws IOException {
+  void whileTheShardsAreAwayOnlyDigestsOfAnotherLengthFailAnErasure() throws IOException {
     String answer =
         "{\"erasure\":\"e\",\"snapshot\":9,\"found\":null,\"lengths\":[{\"length\":32,\"case\":\"lower\"}],\"other_lengths\":\"lower\"}";
     Path list = Files.writeString(folder.resolve("a.csv"), "q6urq6urq6urq6urq6urqw==\n");
+    assertThat(run(new EraseCommand(), 200, answer, list.toString()).code()).isZero();
+    Files.writeString(list, "a1".repeat(20) + "\n");
     assertThat(run(new EraseCommand(), 200, answer, list.toString()).code()).isOne();
     Files.writeString(list, "a1".repeat(16) + "\n");
     assertThat(run(new EraseCommand(), 200, answer, list.toString()).code()).isZero();
@@ -626,31 +613,33 @@ class CommandsTest {
     assertThat(run(new EraseCommand(), 200, hashed, list.toString()).err())
         .contains("not known whether", "cluster's form");
     assertThat(run(new EraseCommand(), 200, plain, list.toString()).code()).isZero();
-    Files.writeString(list, "q6urq6urq6urq6urq6urqw\n");
-    assertThat(run(new EraseCommand(), 200, plain, list.toString()).err()).contains("repeat");
   }
 
   @Test
-  @ExpectedToFail("with no count, a right list and a wrong one get the same answers")
+  void aListOfAddressesIsJudgedByACountThatComesLate() throws IOException {
+    String answer =
+        "{\"erasure\":\"e\",\"snapshot\":9,\"found\":#,\"lengths\":[{\"length\":64,\"case\":\"lower\"}],\"other_lengths\":\"lower\"}";
+    Path list = Files.writeString(folder.resolve("a.csv"), "ann@example.com\n");
+    for (int found = 0; found < 2; found++) {
+      String late = "" + found;
+      Function<FakeGateway.Request, FakeGateway.Reply> gateway =
+          request ->
+              new FakeGateway.Reply(
+                  200,
+                  answer.replace(
+                      "#", request.body().contains("\"repeats\":\"e\"") ? late : "null"));
+      Run run = run(new EraseCommand(), gateway, list.toString());
+      assertThat(run.out()).contains("Found " + found + " of 1");
+      assertThat(run.code()).isEqualTo(1 - found);
+    }
+  }
+
+  @Test
   void anUncountedErasureOfAddressesSucceedsWhereTheClusterHasDigestsToo() throws IOException {
     String answer =
         "{\"erasure\":\"e\",\"snapshot\":9,\"found\":null,\"lengths\":[{\"length\":64,\"case\":\"lower\"}],\"other_lengths\":\"lower\"}";
     Path list = Files.writeString(folder.resolve("a.csv"), "ann@example.com\n");
     assertThat(run(new EraseCommand(), 200, answer, list.toString()).code()).isZero();
-  }
-
-  @Test
-  void anErasureSucceedsIfTheOtherEncodingIsGoneByItsEnd() throws IOException {
-    String answer = "{\"erasure\":\"e\",\"snapshot\":9,\"found\":1#}";
-    var asked = new AtomicInteger();
-    Function<FakeGateway.Request, FakeGateway.Reply> gateway =
-        _ ->
-            new FakeGateway.Reply(
-                200,
-                answer.replace(
-                    "#", asked.getAndIncrement() == 0 ? ",\"in_other_encoding\":1" : ""));
-    Path list = Files.writeString(folder.resolve("a.csv"), "q6urq6urq6urq6urq6urqw==\n");
-    assertThat(run(new EraseCommand(), gateway, list.toString()).code()).isZero();
   }
 
   @Test

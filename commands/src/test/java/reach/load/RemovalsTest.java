@@ -19,8 +19,11 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reach.api.DigestForm;
+import reach.api.DigestText;
 import reach.load.folder.Inputs;
 
 class RemovalsTest {
@@ -105,6 +108,9 @@ class RemovalsTest {
     for (int household = 0; household < 200; household++) {
       String id = new UUID(random.nextLong(), random.nextLong()).toString();
       csv.append("s,%s,add\ns,%s,remove\n".formatted(id, id.toUpperCase(Locale.ROOT)));
+      String hex = id.replace("-", "");
+      csv.append(
+          "s,%s,add\ns,%s,remove\n".formatted(hex, DigestText.converted(hex, DigestForm.BASE64)));
     }
     var input = new ByteArrayInputStream(csv.toString().getBytes(StandardCharsets.UTF_8));
     Set<String> leftBySomeLane = ConcurrentHashMap.newKeySet();
@@ -116,15 +122,21 @@ class RemovalsTest {
                   List<String> rows = new ArrayList<>();
                   Loaded.save(batch, rows);
                   Set<String> left = new HashSet<>();
-                  rows.forEach(row -> apply(row.toLowerCase(Locale.ROOT), left));
+                  rows.forEach(row -> apply(inHex(row).toLowerCase(Locale.ROOT), left));
                   leftBySomeLane.addAll(left);
                   return 1;
                 },
                 8,
                 Progress.NONE);
 
-    assertThat(report.pairs()).isEqualTo(400);
+    assertThat(report.pairs()).isEqualTo(800);
     assertThat(leftBySomeLane).isEmpty();
+  }
+
+  private static String inHex(String row) {
+    return Pattern.compile("[\\w+/]{22}==")
+        .matcher(row)
+        .replaceAll(id -> DigestText.converted(id.group(), DigestForm.HEX));
   }
 
   @Test

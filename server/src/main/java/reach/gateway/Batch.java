@@ -19,7 +19,7 @@ import reach.sketch.Household;
 /// its name's place in the window for a number. A segment that is not known gets a provisional
 /// number until [#finish], the only step with an effect outside. That commits a removal's name too,
 /// since this gateway may merely not have heard of it yet.
-final class Batch implements BatchCsv.Sink, AutoCloseable {
+final class Batch implements BatchCsv.Sink, FormConverter.Target, AutoCloseable {
   /// The most that a row costs, counting growing arrays and the slices made from them.
   static final int BYTES_PER_ROW = 96;
 
@@ -76,17 +76,21 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
     if (!windowNames.endsWith(bytes, segment, segmentLength)) {
       windowNames.add(bytes, segment, segmentLength);
     }
-    digests.fold(bytes, household, householdLength, removes);
-    Household fingerprint = Household.of(bytes, household, householdLength);
+    digests.fold(bytes, household, householdLength, removes, this);
+    if (pairs.size() - windowStart >= WINDOW_ROWS) {
+      lookUpWindow();
+    }
+  }
+
+  @Override
+  public void pair(byte[] bytes, int from, int length, boolean removes) {
+    Household fingerprint = Household.of(bytes, from, length);
     if (removes) {
       hasRemovals = true;
       pairs.remove(fingerprint, windowNames.size() - 1);
     } else {
       hasAdds = true;
       pairs.add(fingerprint, windowNames.size() - 1);
-    }
-    if (pairs.size() - windowStart == WINDOW_ROWS) {
-      lookUpWindow();
     }
   }
 

@@ -14,7 +14,6 @@ import java.nio.charset.CharsetDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import reach.api.AllowedSegment;
 import reach.base.IdRules;
@@ -24,7 +23,6 @@ import reach.base.Refusal;
 import reach.base.Refusal.BadRow;
 import reach.base.Scope;
 import reach.base.Words;
-import reach.wire.FormatLevel;
 
 /// Streams the rows of a batch as bytes, without making strings: strict RFC 4180, except that a
 /// line may also end in a bare LF, and that empty lines may follow the last row.
@@ -81,8 +79,6 @@ final class BatchCsv {
   private final byte[] buffer = new byte[BUFFER_BYTES + Long.BYTES];
   private final CharsetDecoder utf8 = UTF_8.newDecoder();
   private final CharBuffer decoded = CharBuffer.allocate(Limits.ID_BYTES);
-  private final boolean mayPassElsewhere = FormatLevel.current() < FormatLevel.SECOND;
-  private int badRowCount;
   private int position;
   private int limit;
   private boolean ended;
@@ -112,32 +108,15 @@ final class BatchCsv {
   /// @param prefix that of the batch's load, which every segment must start with
   static int read(InputStream in, @Nullable IdRules rules, Scope scope, String prefix, Sink sink)
       throws IOException {
-    return read(in, rules, scope, prefix, sink, _ -> {});
-  }
-
-  /// @param refusedWhole is told the number of rows before a refusal, if another copy of the batch
-  ///   may have passed. During an upgrade, the older release refuses fewer IDs.
-  static int read(
-      InputStream in,
-      @Nullable IdRules rules,
-      Scope scope,
-      String prefix,
-      Sink sink,
-      IntConsumer refusedWhole)
-      throws IOException {
     var csv = new BatchCsv(in, rules, scope, new Scope(List.of(prefix)));
     int rows = csv.readAll(sink);
     if (!csv.badRows.isEmpty()) {
-      if (csv.mayPassElsewhere && !csv.hasMore()) {
-        refusedWhole.accept(rows + csv.badRowCount);
-      }
       throw Refusal.ofBadRows(csv.reason, csv.badRows, csv.badRows.size() == MOST_BAD_ROWS);
     }
     return rows;
   }
 
   private int readAll(Sink sink) throws IOException {
-    int mostBad = mayPassElsewhere ? Limits.BATCH_ROWS : MOST_BAD_ROWS;
     int rows = 0;
     do {
       try {
@@ -149,11 +128,9 @@ final class BatchCsv {
         }
         break;
       } catch (Malformed e) {
-        if (badRowCount++ < MOST_BAD_ROWS) {
-          badRows.add(new BadRow(rowLine, String.valueOf(e.getMessage())));
-        }
+        badRows.add(new BadRow(rowLine, String.valueOf(e.getMessage())));
       }
-    } while (pastHeader && !inQuotes && badRowCount < mostBad && skipRestOfRow());
+    } while (pastHeader && !inQuotes && badRows.size() < MOST_BAD_ROWS && skipRestOfRow());
     return rows;
   }
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import reach.api.BatchOption;
 import reach.api.DigestSettings;
+import reach.api.DigestText;
 import reach.api.Erasure;
 import reach.base.Deadline;
 import reach.base.DigestCases;
@@ -27,11 +28,11 @@ import reach.manifest.Command;
 import reach.manifest.Outcome;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
-import reach.wire.FormatLevel;
 
 /// Erases households, and tells when their pairs have left every disk.
 record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding, ChangeIds ids) {
-  static final Fields ERASURE = new Fields(Map.of("households", new JsonBody.Ids(0)));
+  static final Fields ERASURE =
+      new Fields(Map.of("households", new JsonBody.Ids(0), "repeats", new JsonBody.Text()));
 
   /// The answer to a committed erasure waits this long for the shards' count.
   private static final Duration FINDING_TIME = Duration.ofSeconds(10);
@@ -50,7 +51,12 @@ record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding, Chang
             BatchOption.VERBATIM_IDS.parameter(),
             BatchOption.PADDED_IDS.parameter());
     IdRules rules = BatchOptions.idRules(exchange);
-    List<String> households = idempotency.parseLists(ERASURE).ids("households");
+    JsonBody body = idempotency.parseLists(ERASURE);
+    List<String> households = body.ids("households");
+    long repeated =
+        body.has("repeats")
+            ? ids.snapshotOf(body.text("repeats"), exchange.deadline())
+            : Long.MAX_VALUE;
     require(!households.isEmpty(), "households must list at least one ID");
     List<List<Household>> spellings =
         rules == null
@@ -67,7 +73,7 @@ record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding, Chang
             () -> idempotency.append(parts, request, exchange.deadline()));
     long snapshot = saved.snapshot();
     Deadline finding = exchange.deadline().atMost(FINDING_TIME);
-    long agreed = idempotency.agreed(found(households, spellings, all, snapshot, finding));
+    long agreed = idempotency.agreed(found(spellings, all, Math.min(snapshot, repeated), finding));
     int before = countAt(1, agreed);
     int twins = countAt(2, agreed);
     return Idempotency.reply(
@@ -86,46 +92,28 @@ record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding, Chang
 
   /// How many of the IDs had pairs just before an erasure, in any spelling. It is asked afterwards,
   /// so that shards which are away never hold an erasure up. The second count is one more than the
-  /// number that were erased already, or 0 at a level where the shards cannot tell. The third is
-  /// [Erasure#inOtherEncoding].
+  /// number that were erased already. Only 0.8.0 noted a third, [Erasure#inOtherEncoding].
   private long found(
-      List<String> households,
-      List<List<Household>> spellings,
-      List<Household> all,
-      long erasure,
-      Deadline deadline) {
+      List<List<Household>> spellings, List<Household> all, long erasure, Deadline deadline) {
     try {
       Set<Household> known = backend.queries().known(all, erasure - 1, deadline);
       long either = countAmong(known, spellings);
-      if (FormatLevel.current() < FormatLevel.SECOND) {
-        return either;
-      }
       Set<Household> withPairs = new HashSet<>(known);
       withPairs.removeAll(backend.queries().erased(all, erasure - 1, deadline));
       long found = countAmong(withPairs, spellings);
-      long twins = inOtherEncoding(households, erasure, deadline);
-      return (twins << (2 * COUNT_BITS)) | ((either - found + 1) << COUNT_BITS) | found;
+      return ((either - found + 1) << COUNT_BITS) | found;
     } catch (Refusal _) {
       return UNKNOWN;
     }
-  }
-
-  private long inOtherEncoding(List<String> households, long snapshot, Deadline deadline) {
-    List<List<Household>> twins =
-        households.stream().distinct().map(OtherEncodings::otherFormsOf).toList();
-    List<Household> all = twins.stream().flatMap(List::stream).distinct().toList();
-    return all.isEmpty()
-        ? 0
-        : countAmong(backend.queries().withPairs(all, snapshot, deadline), twins);
   }
 
   private static long countAmong(Set<Household> some, List<List<Household>> spellings) {
     return spellings.stream().filter(id -> id.stream().anyMatch(some::contains)).count();
   }
 
-  /// The households that each distinct ID stands for. A digest or UUID is erased in both cases,
-  /// since the cluster may hold either. An ID that a tool seems to have changed is refused, as it
-  /// would erase nobody.
+  /// The households that each distinct ID stands for. A digest or UUID is erased in both cases and
+  /// every form, so that no setting of the cluster's, then or later, can bring it back. An ID that
+  /// a tool seems to have changed is refused, as it would erase nobody.
   private static List<List<Household>> spellings(List<String> ids, IdRules rules) {
     for (int at = 0; at < ids.size(); at++) {
       byte[] bytes = ids.get(at).getBytes(UTF_8);
@@ -137,14 +125,33 @@ record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding, Chang
                 .formatted(at, artifact.describe("household", ids.get(at))));
       }
     }
-    return ids.stream().distinct().map(OtherSpellings::everyCaseOf).toList();
+    return ids.stream()
+        .distinct()
+        .map(id -> inEveryForm(id, Stream.of(IdRules.foldDigest(id), IdRules.raiseDigest(id))))
+        .toList();
   }
 
-  /// The same for IDs that are meant as written. A batch may still have brought one in folded.
+  /// @param otherCases of the ID as it is written. Base64 does not say in which case a digest is.
+  private static List<Household> inEveryForm(String id, Stream<String> otherCases) {
+    Stream<String> otherForms =
+        DigestText.everyFormOf(id)
+            .filter(form -> !form.equals(id))
+            .flatMap(
+                form ->
+                    IdRules.isHexDigest(form)
+                        ? Stream.of(form, IdRules.raiseDigest(form))
+                        : Stream.of(form));
+    return Stream.concat(Stream.concat(Stream.of(id), otherCases), otherForms)
+        .distinct()
+        .map(Household::of)
+        .toList();
+  }
+
+  /// The same for IDs whose case is meant as written. A batch may still have brought one in folded.
   private static List<List<Household>> verbatim(List<String> ids, DigestSettings settings) {
     return ids.stream()
         .distinct()
-        .map(id -> Stream.of(id, folded(id, settings)).distinct().map(Household::of).toList())
+        .map(id -> inEveryForm(id, Stream.of(folded(id, settings))))
         .toList();
   }
 

@@ -25,6 +25,7 @@ import reach.api.BatchOption;
 import reach.api.DigestSettings;
 import reach.api.Headers;
 import reach.base.Deadline;
+import reach.base.DigestCases;
 import reach.base.IdRules;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -96,7 +97,7 @@ final class Ingest {
       new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4), true);
 
   /// As last read. The catalog refuses a batch that was folded by outdated ones.
-  private volatile DigestSettings digestSettings = DigestSettings.NEW;
+  private volatile @Nullable DigestSettings digestSettings;
 
   record Receipt(long snapshot, int pairs, long expired) {}
 
@@ -226,8 +227,7 @@ final class Ingest {
           () -> backend.dating().expiry().onCurrentTerms(attempt, deadline));
     } catch (Refusal refusal) {
       if (refusal.reason() == Reason.STALE) {
-        // These list no length, so the next batch of digests reads the cluster's.
-        digestSettings = DigestSettings.NEW;
+        digestSettings = null;
       }
       if (refusal.reason() == Reason.MALFORMED
           && batch.request().effect() instanceof ChangeRequest.Stage stage) {
@@ -297,9 +297,7 @@ final class Ingest {
             exchange.read(
                 Limits.BATCH_BYTES,
                 turn::over,
-                csv ->
-                    BatchCsv.read(
-                        idempotency.digesting(csv), rules, scope, prefix, guard, rows::set)));
+                csv -> BatchCsv.read(idempotency.digesting(csv), rules, scope, prefix, guard)));
       } finally {
         turn.give();
       }
@@ -327,8 +325,8 @@ final class Ingest {
     }
   }
 
-  /// Erases, in the cluster's present case, those of a batch's households that were erased in
-  /// another. The shards then drop their rows.
+  /// Erases, in the cluster's present case and form, those of a batch's households that were erased
+  /// in another. The shards then drop their rows.
   private void followErasures(OtherSpellings spellings, DigestUse use, Exchange exchange) {
     Deadline deadline = exchange.deadline();
     List<Household> missed =
@@ -342,7 +340,7 @@ final class Ingest {
     }
     // If spellings are kept apart by now, an erasure of one must not reach the other.
     DigestSettings now = readDigestSettings(exchange);
-    for (int length : Objects.requireNonNull(use.checked()).lengths()) {
+    for (int length : Objects.requireNonNullElse(use.checked(), DigestCases.NONE).lengths()) {
       if (DigestUse.foldedBy(now.caseOf(length)) == 0) {
         throw new Refusal(Reason.STALE, DigestUse.JUST_SET);
       }

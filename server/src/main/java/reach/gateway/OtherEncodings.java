@@ -1,7 +1,6 @@
 package reach.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.stream.Collectors.toSet;
 import static reach.manifest.LoadDigests.BASE64;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -19,18 +18,21 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import reach.api.DigestForm;
 import reach.api.DigestSettings;
+import reach.api.DigestText;
 import reach.base.IdRules;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.manifest.LoadDigests;
 import reach.sketch.Household;
 
-/// Refuses a batch that adds a digest in Base64 which the cluster has in hexadecimal, or the
-/// reverse. The two forms may well be unrelated feeds, as UID2 beside hashed addresses is, so only
-/// a household that is found in both counts. It looks for a batch's first digests, and for the
-/// *marked* ones, in which six given bits are zero. Two sources in different orders share few of
-/// their first digests, but all of those. Not thread-safe.
+/// Where the form of a length is unknown, and so nothing is converted, refuses a batch that adds a
+/// digest in Base64 which the cluster has in hexadecimal, or the reverse. The two forms may well be
+/// unrelated feeds, as UID2 beside hashed addresses is, so only a household that is found in both
+/// counts. It looks for a batch's first digests, and for the *marked* ones, in which six given bits
+/// are zero. Two sources in different orders share few of their first digests, but all of those.
+/// Not thread-safe.
 final class OtherEncodings {
   private static final int SAMPLED = 2_000;
 
@@ -48,11 +50,17 @@ final class OtherEncodings {
   /// Those of [#inHex] that the shards may have in Base64.
   private final Set<String> rivalled = new HashSet<>();
 
+  /// Whether digests of a length need these checks.
+  static boolean watches(int length, DigestSettings settings) {
+    return DigestText.LENGTHS.contains(length)
+        && settings.formOf(length).form() == DigestForm.UNKNOWN
+        && !settings.lists(BASE64);
+  }
+
   /// Whether hexadecimal digests of a length may meet the same in Base64. An earlier release did
   /// not note those, so a new length always may.
   static boolean mayMeetBase64(int length, DigestSettings settings) {
-    return !settings.lists(BASE64)
-        && (!settings.lists(length) || settings.lookAlikes().contains(BASE64));
+    return !settings.lists(length) || settings.lookAlikes().contains(BASE64);
   }
 
   void addBase64(byte[] bytes, int from, int length) {
@@ -83,21 +91,13 @@ final class OtherEncodings {
     return inHex.isEmpty() && inBase64.isEmpty();
   }
 
-  boolean hasBase64() {
-    return !inBase64.isEmpty();
-  }
-
   /// Those of the batch's digests that the shards have in their other form.
   ///
   /// @param knownAmong asks the shards about some distinct households
   List<String> storedInOtherForm(
       DigestSettings settings, Function<List<Household>, Set<Household>> knownAmong) {
-    if (hasBase64()) {
-      // Below level 8 nothing else compares the batch with itself.
-      refuseFirst(withTwins(rivalled, _ -> inBase64.stream().map(Household::of).collect(toSet())));
-    }
     Stream<String> besideHex =
-        inBase64.stream().limit(SAMPLED).filter(id -> settings.lists(2 * decoded(id).length));
+        inBase64.stream().limit(SAMPLED).filter(id -> settings.lists(lengthOf(id)));
     return withTwins(Stream.concat(rivalled.stream(), besideHex).toList(), knownAmong);
   }
 
@@ -127,7 +127,7 @@ final class OtherEncodings {
   static boolean mayHaveTwin(String id, DigestSettings settings) {
     return IdRules.isHexDigest(id)
         ? mayMeetBase64(id.length(), settings)
-        : settings.lists(2 * decoded(id).length);
+        : settings.lists(lengthOf(id));
   }
 
   /// Compares the batch with itself, and with those that the shards do not have yet.
@@ -161,39 +161,18 @@ final class OtherEncodings {
     }
   }
 
-  /// Every other way to write a digest, in hexadecimal or in Base64 of either alphabet, padded or
-  /// not. Any other ID has none.
-  static List<Household> otherFormsOf(String id) {
-    if (IdRules.isHexDigest(id)) {
-      return inBase64(HexFormat.of().parseHex(id)).map(Household::of).toList();
-    }
-    if (!IdRules.mayBeBase64Digest(id)) {
-      return List.of();
-    }
-    byte[] digest = decoded(id);
-    return Stream.concat(
-            OtherSpellings.everyCaseOf(HexFormat.of().formatHex(digest)).stream(),
-            inBase64(digest).filter(form -> !form.equals(id)).map(Household::of))
-        .toList();
-  }
-
-  private static Stream<String> inBase64(byte[] digest) {
-    return Stream.of(Base64.getEncoder(), Base64.getUrlEncoder())
-        .flatMap(encoder -> Stream.of(encoder, encoder.withoutPadding()))
-        .map(encoder -> encoder.encodeToString(digest))
-        .distinct();
-  }
-
   /// The spellings of a sampled digest in its other encoding.
   private static List<Household> twinsOf(String id) {
-    byte[] bytes = id.getBytes(US_ASCII);
-    if (IdRules.isBase64Digest(bytes, 0, bytes.length)) {
+    if (!IdRules.isHexDigest(id)) {
       return OtherSpellings.everyCaseOf(HexFormat.of().formatHex(decoded(id)));
     }
-    return inBase64(HexFormat.of().parseHex(id))
-        .filter(form -> form.length() % 4 == 0)
-        .map(Household::of)
+    return Stream.of(DigestForm.BASE64, DigestForm.BASE64URL)
+        .map(form -> Household.of(DigestText.converted(id, form)))
         .toList();
+  }
+
+  static int lengthOf(String id) {
+    return DigestText.lengthOf(id.length());
   }
 
   private static byte[] decoded(String id) {
@@ -207,6 +186,8 @@ final class OtherEncodings {
   }
 
   private static void refuse(String id) {
-    throw new Refusal(Reason.MALFORMED, LoadDigests.countsTwice("the digest " + Limits.quoted(id)));
+    throw new Refusal(
+        Reason.MALFORMED,
+        LoadDigests.countsTwice("the digest " + Limits.quoted(id), "" + lengthOf(id)));
   }
 }

@@ -8,12 +8,14 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import reach.base.DigestCases;
 import reach.base.IdRules;
 import reach.sketch.Household;
 
 /// The other fingerprints under which a batch's digests may have been erased, before the cluster
-/// [began to fold them][reach.api.DigestSettings#refolded] as it does now. An erasure keeps only a
-/// fingerprint, so it cannot follow a new case until the ID itself comes again. Not thread-safe.
+/// [began to fold them][reach.api.DigestSettings#refolded] or to convert them as it does now. An
+/// erasure keeps only a fingerprint, so it cannot follow a new case until the ID itself comes
+/// again. Not thread-safe.
 final class OtherSpellings {
   private static final int BYTES_EACH = 80;
   private static final int ASKED_AT_ONCE = 50_000;
@@ -34,10 +36,15 @@ final class OtherSpellings {
   /// @param storedCase as for [IdRules#putInCase]
   void add(byte[] bytes, int from, int length, int storedCase) {
     String written = new String(bytes, from, length, US_ASCII);
-    byte[] folded = written.getBytes(US_ASCII);
-    IdRules.putInCase(storedCase, folded, 0, length);
-    Household stored = Household.of(folded, 0, length);
-    for (Household other : everyCaseOf(written)) {
+    add(everyCaseOf(written), Household.of(inCase(storedCase, written)));
+  }
+
+  static String inCase(int letterCase, String id) {
+    return letterCase == DigestCases.UPPER ? IdRules.raiseDigest(id) : IdRules.foldDigest(id);
+  }
+
+  void add(List<Household> others, Household stored) {
+    for (Household other : others) {
       if (!other.equals(stored)) {
         spellings.add(new Spelling(other, stored));
       }

@@ -1,12 +1,12 @@
 package reach.gateway;
 
 import static reach.change.Change.Pairs.LIVE;
-import static reach.manifest.LoadDigests.BASE64;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.DigestSettings;
@@ -17,7 +17,6 @@ import reach.base.Scope;
 import reach.manifest.LoadContents;
 import reach.manifest.LoadDigests;
 import reach.sketch.Household;
-import reach.wire.FormatLevel;
 
 /// Asks the shards whether they have a change's digests in another encoding. A team's change is
 /// compared with its own segments alone, or a refusal would tell it that another has the household.
@@ -40,10 +39,6 @@ record StoredTwins(Backend backend, Scope scope, Deadline deadline) {
 
   private Set<Household> ifAnswered(
       List<Household> twins, boolean allStay, Function<Deadline, RoaringBitmap> staying) {
-    // The shards of 0.7.0 cannot tell the erased from those with pairs.
-    if (FormatLevel.current() < FormatLevel.SECOND) {
-      return Set.of();
-    }
     Deadline soon = deadline.atMost(LOOKING_TIME);
     try {
       long snapshot = backend.manifest().head(soon).snapshot();
@@ -67,12 +62,10 @@ record StoredTwins(Backend backend, Scope scope, Deadline deadline) {
       return;
     }
     DigestSettings settings = backend.manifest().digests(deadline);
-    if (settings.lists(BASE64)) {
-      return;
-    }
+    Predicate<String> watched = id -> OtherEncodings.watches(OtherEncodings.lengthOf(id), settings);
     OtherEncodings.refuseFirst(
         OtherEncodings.withTwins(
-            digests.suspects(),
+            digests.suspects().stream().filter(watched).toList(),
             twins -> {
               long snapshot = backend.manifest().head(deadline).snapshot();
               return backend.queries().held(twins, staying(load, deadline), snapshot, deadline);
@@ -80,6 +73,7 @@ record StoredTwins(Backend backend, Scope scope, Deadline deadline) {
     OtherEncodings.refuseFirst(
         OtherEncodings.withTwins(
             digests.examples().stream()
+                .filter(watched)
                 .filter(id -> OtherEncodings.mayHaveTwin(id, settings))
                 .toList(),
             twins -> ifAnswered(twins, /* allStay= */ false, soon -> staying(load, soon))));

@@ -114,7 +114,7 @@ public record ChangeRequest(
   }
 
   public ChangeRequest with(DigestUse use) {
-    return use.equals(DigestUse.NONE)
+    return use.hasNone()
         ? this
         : new ChangeRequest(
             key, effect, kinds, fence, noAddsSince, waitedAt, digests, use, expiry, bearer);

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestCase;
+import reach.api.DigestForm;
 import reach.api.DigestSettings;
 import reach.api.ExpiryRule;
 import reach.base.Reason;
@@ -109,6 +110,13 @@ public sealed interface Command {
   record SetDigestCase(
       DigestSettings.Length setting,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCase replacing)
+      implements Command {}
+
+  /// Sets the form of a length of digest, as [SetDigestCase] sets its case. From format level 9 on.
+  record SetDigestForm(
+      int length,
+      DigestForm form,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestForm replacing)
       implements Command {}
 
   /// Gives the restore under way its backup's settings of digests.

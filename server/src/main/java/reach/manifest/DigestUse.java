@@ -11,7 +11,10 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestCase;
+import reach.api.DigestForm;
 import reach.api.DigestSettings;
+import reach.api.DigestText;
+import reach.api.FormSetting;
 import reach.base.DigestCases;
 import reach.base.Reason;
 
@@ -26,18 +29,26 @@ import reach.base.Reason;
 ///   any. Settings that are [DigestSettings#refolded] need that.
 /// @param lookAlikes see [DigestSettings#lookAlikes]; absent before format level 8
 /// @param sample only a load has one; absent before format level 8
+/// @param forms absent before format level 9
 public record DigestUse(
     DigestCases kept,
     DigestCases folded,
     DigestCases added,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases checked,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases lookAlikes,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LoadDigests sample) {
-  static final DigestUse NONE =
-      new DigestUse(DigestCases.NONE, DigestCases.NONE, DigestCases.NONE, null, null, null);
-
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LoadDigests sample,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<FormUse> forms) {
   public static final String JUST_SET =
-      "the case of the cluster's digests has just been set; send this again";
+      "the case or form of the cluster's digests has just been set; send this again";
+
+  /// Whether the change has no digest or UUID.
+  boolean hasNone() {
+    return kept.union(folded).union(added).equals(DigestCases.NONE)
+        && checked == null
+        && lookAlikes == null
+        && sample == null
+        && (forms == null || forms.isEmpty());
+  }
 
   /// The cases in which a setting takes digests without changing them.
   public static int keptBy(DigestCase setting) {
@@ -66,7 +77,25 @@ public record DigestUse(
         added.union(other.added),
         union(checked, other.checked, DigestCases::union),
         union(lookAlikes, other.lookAlikes, DigestCases::union),
-        union(sample, other.sample, LoadDigests::union));
+        union(sample, other.sample, LoadDigests::union),
+        forms == null && other.forms == null
+            ? null
+            : Stream.concat(formsUsed(), other.formsUsed()).distinct().toList());
+  }
+
+  /// Below level 9 a gateway converted nothing, and did not note the length of its Base64.
+  private Stream<FormUse> formsUsed() {
+    if (forms != null) {
+      return forms.stream();
+    }
+    DigestCases inHex = kept.union(folded).union(added);
+    boolean hasBase64 = lookAlikes != null && lookAlikes.at(LoadDigests.BASE64) != 0;
+    return DigestText.LENGTHS.stream()
+        .flatMap(
+            length ->
+                Stream.of(DigestForm.HEX, DigestForm.BASE64)
+                    .filter(form -> form == DigestForm.HEX ? inHex.at(length) != 0 : hasBase64)
+                    .map(form -> new FormUse(new FormSetting(length, DigestForm.UNKNOWN), form)));
   }
 
   private static <T> @Nullable T union(@Nullable T one, @Nullable T other, BinaryOperator<T> both) {
@@ -74,7 +103,7 @@ public record DigestUse(
   }
 
   public DigestUse with(LoadDigests ofLoad) {
-    return new DigestUse(kept, folded, added, checked, lookAlikes, ofLoad);
+    return new DigestUse(kept, folded, added, checked, lookAlikes, ofLoad, forms);
   }
 
   /// Refuses as `MALFORMED` what only an operator can allow, and as `STALE` what was hashed under
@@ -94,8 +123,12 @@ public record DigestUse(
         return Verdict.refuse(Reason.STALE, JUST_SET);
       }
     }
+    if (!formsUsed().allMatch(use -> use.holdsUnder(settings))) {
+      return Verdict.refuse(Reason.STALE, JUST_SET);
+    }
     if (sample != null && !settings.lists(LoadDigests.BASE64) && sample.hasOneInBothForms()) {
-      return Verdict.refuse(Reason.MALFORMED, LoadDigests.countsTwice("a digest of this load"));
+      return Verdict.refuse(
+          Reason.MALFORMED, LoadDigests.countsTwice("a digest of this load", "N"));
     }
     return judgeLengths(settings);
   }

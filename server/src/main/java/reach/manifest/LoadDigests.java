@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/// A sample of the digests of a load, or of one of its batches. The catalog keeps it, since the
+/// A sample of a load's or a batch's digests whose form is unknown. The catalog keeps it, since the
 /// batches and the commit may each pass through another gateway. Every list is cut to its smallest
 /// items, so the order of the batches does not matter. The names are a stored format.
 ///
@@ -57,9 +57,9 @@ public record LoadDigests(
   }
 
   /// Why both forms of a digest are refused, and what to do.
-  public static String countsTwice(String digest) {
-    return digest
-        + " would be stored both in Base64 and in hexadecimal, and so count twice; write every source in one way,"
-        + " or if that is meant, have an operator run `reach digests --length 44 --case lower`";
+  public static String countsTwice(String digest, String length) {
+    return ("%s would be stored both in Base64 and in hexadecimal, and so count twice; write every source in one way, or have an operator name the form"
+            + " that is stored with `reach digests --length %s --form hex` (or `base64`, or `base64url`), to which the other is then converted")
+        .formatted(digest, length);
   }
 }

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
-import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -26,9 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
+import reach.api.DigestText;
 import reach.base.DigestCases;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -40,9 +38,9 @@ import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.runtime.Versioned;
 import reach.sketch.Household;
-import reach.wire.FormatLevel;
 
-/// The case and the lengths of digests, in new clusters and in those of earlier releases.
+/// The case and the lengths of digests, in new clusters and in those of earlier releases, and the
+/// checks of Base64 where its form is unknown.
 class DigestCaseTest extends WithGateway {
   private static final String DIGEST =
       "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
@@ -97,7 +95,6 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed() {
-    FormatLevel.learn(FormatLevel.SECOND);
     json(add("", DIGEST), 200);
     server.knownAt = _ -> Set.of(Household.of(DIGEST));
     assertThat(problem(add("", BASE64), 400)).contains("Base64", "reach digests");
@@ -108,7 +105,6 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void hexadecimalDigestsGoBesideOnesInBase64OnlyOnceTheyAreAllowed() {
-    FormatLevel.learn(FormatLevel.SECOND);
     problem(add("", BASE64, DIGEST), 400);
     json(add("", BASE64, DEVICE), 200);
     server.knownAt = _ -> Set.of(Household.of(BASE64));
@@ -119,7 +115,6 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void feedsInTheTwoFormsNeedNoSettingUntilTheyShareAHousehold() {
-    FormatLevel.learn(FormatLevel.SECOND);
     json(add("", "ab".repeat(32)), 200);
     json(add("", BASE64), 200);
     server.knownAt = _ -> Set.of(Household.of(BASE64));
@@ -139,7 +134,6 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void aGatewayKnowsAtOnceWhatAnotherHasDoneAboutBase64() {
-    FormatLevel.learn(FormatLevel.SECOND);
     json(add("", "ab".repeat(32)), 200);
     json(add("", "ab".repeat(32)), 200);
     // A load shows in the settings only as it commits, which passes no batch through this gateway.
@@ -154,7 +148,6 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void aTeamDoesNotLearnWhichDigestsTheClusterHas() {
-    FormatLevel.learn(FormatLevel.SECOND);
     json(add("", DIGEST), 200);
     server.knownAt = _ -> Set.of(Household.of(DIGEST), Household.of(BASE64));
     json(addAsTeam(BASE64), 200);
@@ -164,19 +157,9 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void aTeamsOwnDigestInASecondFormIsRefused() {
-    FormatLevel.learn(FormatLevel.SECOND);
     json(addAsTeam(DIGEST), 200);
     server.knownAt = _ -> Set.of(Household.of(DIGEST));
     problem(addAsTeam(BASE64), 400);
-  }
-
-  @Test
-  @ExpectedToFail("A refusal would tell one team of another's household, and Base64 is not decoded")
-  void twoTeamsFormsOfADigestAreOneHousehold() {
-    FormatLevel.learn(FormatLevel.SECOND);
-    json(add("", DIGEST), 200);
-    json(addAsTeam(BASE64), 200);
-    assertSaved(DIGEST, DIGEST);
   }
 
   @Test
@@ -213,7 +196,6 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void soMayOneWhoseLaterBatchHasAnotherSegmentOfTheHousehold() {
-    FormatLevel.learn(FormatLevel.SECOND);
     json(server.upload("segment,household\nt,%s\ns,%1$s\n".formatted(DIGEST)), 200);
     server.knownAt = _ -> Set.of(Household.of(DIGEST));
     String load = load(BASE64);
@@ -223,7 +205,6 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void bothFormsOfADigestInOneLoadAreRefused() {
-    FormatLevel.learn(FormatLevel.SECOND);
     String load = load(DIGEST);
     assertThat(List.of(add("?load=" + load, BASE64).statusCode(), commit(load).statusCode()))
         .contains(400);
@@ -231,7 +212,6 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void twoGatewaysCompareTheBatchesOfOneLoad() throws Exception {
-    FormatLevel.learn(FormatLevel.SECOND);
     String load = load(DIGEST);
     server.switchGateway();
     assertThat(List.of(add("?load=" + load, BASE64).statusCode(), commit(load).statusCode()))
@@ -240,7 +220,6 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void theyFindSharedDigestsAtTheEndOfLargeBatches() throws Exception {
-    FormatLevel.learn(FormatLevel.SECOND);
     String load = load(DIGEST);
     json(add("?load=" + load, digests(0, 40_000, HexFormat.of()::formatHex)), 200);
     server.machine.restore(server.machine.save());
@@ -258,7 +237,6 @@ class DigestCaseTest extends WithGateway {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void sortedSourcesAreComparedThoughTheirFirstDigestsDiffer(boolean staged) {
-    FormatLevel.learn(FormatLevel.SECOND);
     String[] both =
         Stream.concat(
                 Stream.of(digests(0, 20_000, HexFormat.of()::formatHex)).sorted(),
@@ -270,7 +248,6 @@ class DigestCaseTest extends WithGateway {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCommitIsRefusedIfTheOtherFormCameWhileItsLoadWasOpen(boolean loadsHex) {
-    FormatLevel.learn(FormatLevel.SECOND);
     json(server.upload("segment,household\nfeed,h\n"), 200);
     String load = load(loadsHex ? DIGEST : BASE64);
     String fed = loadsHex ? BASE64 : DIGEST;
@@ -280,18 +257,6 @@ class DigestCaseTest extends WithGateway {
 
     json(stage(load, "feed", "h"), 200);
     json(commit(load), 200);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A batch is compared with the pairs from before its own removals",
-      withExceptions = AssertionError.class)
-  void aBatchMayRemoveOneFormAndAddTheOther() {
-    FormatLevel.learn(FormatLevel.SECOND);
-    json(add("", DIGEST), 200);
-    server.knownAt = _ -> Set.of(Household.of(DIGEST));
-    String csv = "segment,household,op\ns,%s,remove\ns,%s,add\n".formatted(DIGEST, BASE64);
-    json(server.send(keyed("/v1/batches", csv)), 200);
   }
 
   private static String[] digests(int from, int to, Function<byte[], String> encode) {
@@ -306,27 +271,7 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
-  void aLoadSendsNoSampleThatAnOlderVoterCouldNotRead() {
-    var _ = load(DIGEST);
-    assertThat(server.requests.getLast().digestUse().sample()).isNull();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "No gateway knows the batches that another is saving",
-      withExceptions = AssertionError.class)
-  void twoGatewaysCompareTheBatchesThatTheyAreSaving() throws Exception {
-    FormatLevel.learn(FormatLevel.SECOND);
-    try (Gateway other = server.anotherGateway()) {
-      URI batches = URI.create("http://127.0.0.1:" + other.port() + "/v1/batches");
-      var base64 = server.batch(BodyPublishers.ofString("segment,household\ns," + BASE64 + "\n"));
-      assertThat(statusWhileAddingHex(() -> server.send(base64.uri(batches)))).isEqualTo(400);
-    }
-  }
-
-  @Test
   void ofTwoFormsThatRaceOnlyOneIsSaved() {
-    FormatLevel.learn(FormatLevel.SECOND);
     json(set(64, "lower"), 200);
     assertThat(statusWhileAddingHex(() -> add("", BASE64))).isEqualTo(400);
     assertSaved(DIGEST);
@@ -336,13 +281,11 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void aTeamDoesNotLearnWhichDigestsAreBeingSaved() {
-    FormatLevel.learn(FormatLevel.SECOND);
     assertThat(statusWhileAddingHex(() -> addAsTeam(BASE64))).isEqualTo(200);
   }
 
   @Test
   void aLoadInOneFormStopsNoOtherLoad() {
-    FormatLevel.learn(FormatLevel.SECOND);
     var _ = load(DIGEST);
     json(commit(load(BASE64)), 200);
   }
@@ -359,7 +302,6 @@ class DigestCaseTest extends WithGateway {
   }
 
   private String openOverHex(String fields) {
-    FormatLevel.learn(FormatLevel.SECOND);
     json(add("", DIGEST), 200);
     server.knownAt = _ -> Set.of(Household.of(DIGEST));
     var load = json(server.post("/v1/loads", "{\"mode\": \"replace\"" + fields + "}"), 200);
@@ -380,14 +322,8 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
-  @ExpectedToFail("Digests of one length look alike")
-  void aSecondHashOfTheSameLengthIsRefused() throws Exception {
-    json(add("", HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest())), 200);
-    problem(add("", HexFormat.of().formatHex(MessageDigest.getInstance("SHA3-256").digest())), 400);
-  }
-
-  @Test
   void aSteadyFeedDoesNotAskTheCatalogForTheSettings() {
+    apply(new Envelope(0, new Command.Found("first")));
     json(add("", DIGEST), 200);
     json(add("", DIGEST), 200);
     var commands = new AtomicInteger();
@@ -509,6 +445,7 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void aGatewayThatHasMissedAChangeSavesNothingInTheOldCase() {
+    letTheGatewayKeepItsSettings();
     json(set(64, "lower"), 200);
     json(add("", DIGEST), 200);
     server.blocks.clear();
@@ -616,7 +553,11 @@ class DigestCaseTest extends WithGateway {
     for (int feed = 0; feed < 2; feed++) {
       json(staged ? commit(load(MIXED)) : add("", MIXED, "B".repeat(64)), 200);
     }
-    assertThat(server.erased()).containsExactly(Household.of(MIXED), Household.of(DIGEST));
+    assertThat(server.erased())
+        .containsExactlyInAnyOrder(
+            Stream.concat(DigestText.everyFormOf(MIXED), Stream.of(DIGEST))
+                .map(Household::of)
+                .toArray(Household[]::new));
     assertThat(json(server.get("/v1/digests"), 200).has("refolded")).isFalse();
   }
 
@@ -644,15 +585,6 @@ class DigestCaseTest extends WithGateway {
     server.beforeErased = () -> {};
     json(add("", DIGEST), 200);
     assertThat(server.erased()).contains(Household.of(DIGEST));
-  }
-
-  @Test
-  void aCaseThatCouldUndoAnErasureWaitsForTheEndOfAnUpgrade() {
-    json(set(64, "as_written"), 200);
-    eraseAsWritten(upper(DIGEST));
-    assertThat(problem(force("lower"), 409)).contains("erased", "reach upgrade");
-    apply(new Envelope(0, new Command.Found("first")));
-    json(force("lower"), 200);
   }
 
   @Test

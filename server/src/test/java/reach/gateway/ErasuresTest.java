@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reach.api.DigestText;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -26,7 +27,6 @@ import reach.manifest.Envelope;
 import reach.runtime.Versioned;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
-import reach.wire.FormatLevel;
 
 class ErasuresTest extends WithGateway {
   private String erase(String household) {
@@ -62,6 +62,8 @@ class ErasuresTest extends WithGateway {
         .containsExactlyInAnyOrderElementsOf(
             Stream.of(
                     "C".repeat(32), "c".repeat(32), "d".repeat(64), "D".repeat(64), "e".repeat(40))
+                .flatMap(DigestText::everyFormOf)
+                .distinct()
                 .map(id -> Household.of(id).position())
                 .toList());
   }
@@ -80,6 +82,8 @@ class ErasuresTest extends WithGateway {
                     "b".repeat(64),
                     "B".repeat(64),
                     "h-Ab")
+                .flatMap(DigestText::everyFormOf)
+                .distinct()
                 .map(id -> Household.of(id).position())
                 .toList());
   }
@@ -96,60 +100,38 @@ class ErasuresTest extends WithGateway {
     assertThat(answer.get("found").asInt()).isEqualTo(3);
   }
 
-  @Test
-  void aRepeatThatFindsNobodyCountsTheDigestsWithPairsInTheOtherEncoding() {
-    FormatLevel.learn(FormatLevel.SECOND);
-    List<String> forms = List.of("ab".repeat(16), "q6urq6urq6urq6urq6urqw==");
-    server.knownAt = _ -> Set.of(Household.of(forms.getFirst()), Household.of(forms.getLast()));
-    for (String id : forms) {
-      String body = "{\"households\": [\"" + id + "\"]}";
-      server.erasedAt = _ -> Stream.of(Household.of(id));
-      assertThat(server.post("/v1/erasures", body).body())
-          .contains("\"found\":0", "\"erased_before\":1", "\"in_other_encoding\":1");
-      server.erasedAt = _ -> forms.stream().map(Household::of);
-      assertThat(json(server.post("/v1/erasures", body), 200).has("in_other_encoding")).isFalse();
-    }
-  }
-
-  @Test
-  void soDoesAnErasureThatFindsSomebody() {
-    FormatLevel.learn(FormatLevel.SECOND);
-    server.knownAt = _ -> Set.of(Household.of("h-1"), Household.of("ab".repeat(16)));
-    server.erasedAt = _ -> Stream.empty();
-    assertThat(post("", "h-1", "q6urq6urq6urq6urq6urqw==").body())
-        .contains("\"in_other_encoding\":1");
-  }
-
-  @Test
-  void paddingAndTheAlphabetOfBase64MakeOtherEncodingsToo() {
-    FormatLevel.learn(FormatLevel.SECOND);
+  @ParameterizedTest
+  @ValueSource(strings = {"", "?verbatim_ids=true"})
+  void aDigestInAnyEncodingIsFoundAndErasedInEveryOther(String query) {
     server.erasedAt = _ -> Stream.empty();
     String bare = "q6ur" + "+/v7".repeat(4) + "qw";
+    String url = bare.replace("+/", "-_");
     List<String> forms =
-        List.of("ababab" + "fb".repeat(12) + "ab", bare, bare + "==", bare.replace("+/", "-_"));
+        List.of("ababab" + "fb".repeat(12) + "ab", bare, bare + "==", url, url + "==");
     for (String stored : forms) {
-      server.knownAt = _ -> Set.of(Household.of("h-1"), Household.of(stored));
+      server.knownAt = _ -> Set.of(Household.of(stored));
       for (String listed : forms) {
-        assertThat(post("", "h-1", listed).body().contains("\"in_other_encoding\":1"))
-            .as("%s for %s", listed, stored)
-            .isEqualTo(!listed.equals(stored));
+        server.blocks.clear();
+        assertThat(json(post(query, listed), 200).get("found").asInt()).isOne();
+        assertThat(server.erased()).as(listed).contains(Household.of(stored));
       }
     }
   }
 
   @Test
-  void anErasureOfBothEncodingsLeavesNone() {
-    FormatLevel.learn(FormatLevel.SECOND);
-    server.knownAt = _ -> Set.of(Household.of("ab".repeat(16)));
+  void aRepeatCountsThePairsFromBeforeTheErasureThatItNames() {
+    String first = erase("h-1");
+    server.knownAt = _ -> Set.of(Household.of("h-1"));
     server.erasedAt = at -> at == 0 ? Stream.empty() : server.erased();
-    assertThat(post("", "ab".repeat(16), "q6urq6urq6urq6urq6urqw==").body())
-        .contains("\"found\":1")
-        .doesNotContain("in_other_encoding");
+    String body = "{\"households\": [\"h-1\"], \"repeats\": \"%s\"}";
+    assertThat(json(post("", "h-1"), 200).get("found").asInt()).isZero();
+    assertThat(json(server.post("/v1/erasures", body.formatted(first)), 200).get("found").asInt())
+        .isOne();
+    problem(server.post("/v1/erasures", body.formatted("nonsense")), 404);
   }
 
   @Test
   void anIdThatWasOnlyErasedBeforeIsNotFound() {
-    FormatLevel.learn(FormatLevel.SECOND);
     server.knownAt = _ -> Set.of(Household.of("h-1"), Household.of("ann@example.com"));
     server.erasedAt = at -> at == 0 ? Stream.of(Household.of("ann@example.com")) : server.erased();
     var answer = json(post("", "h-1", "h-2", "ann@example.com"), 200);

@@ -2,8 +2,10 @@ package reach.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,7 +13,10 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import reach.api.DigestForm;
 import reach.api.DigestSettings;
+import reach.api.DigestText;
+import reach.api.FormSetting;
 import reach.base.Deadline;
 import reach.base.IdRules;
 import reach.base.Scope;
@@ -20,11 +25,15 @@ import reach.names.MemoryCatalog;
 import reach.sketch.Sharding;
 
 /// Times one thread from CSV bytes to slices. Its arguments are the number of segments to draw from
-/// and the number of consecutive rows that share a household. A third, `lower` or `upper`, makes
-/// the households SHA-256 digests in that case. The first pass meets new names.
+/// and the number of consecutive rows that share a household. A third, `lower`, `upper` or
+/// `base64`, makes the households SHA-256 digests that are written so. The first pass meets new
+/// names.
 final class IngestBenchmark {
   private static final int BATCHES = 100;
   private static final int ROWS = 100_000;
+  private static final DigestSettings SETTINGS =
+      DigestSettings.NEW.with(new FormSetting(64, DigestForm.HEX));
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private IngestBenchmark() {}
 
@@ -45,6 +54,7 @@ final class IngestBenchmark {
               (_, _, _, _, _, _) -> {});
         }
         long parsed = System.nanoTime();
+        long allocated = THREADS.getCurrentThreadAllocatedBytes();
         for (byte[] csv : batches) {
           try (var batch =
               new Batch(
@@ -53,7 +63,7 @@ final class IngestBenchmark {
                   0,
                   _ -> {},
                   () -> {},
-                  new DigestFolder(false, DigestSettings.NEW, () -> DigestSettings.NEW))) {
+                  new DigestFolder(false, SETTINGS, () -> SETTINGS))) {
             BatchCsv.read(
                 new ByteArrayInputStream(csv),
                 new IdRules(),
@@ -64,16 +74,17 @@ final class IngestBenchmark {
           }
         }
         System.out.printf(
-            "M rows/s: parsing alone %.1f, to slices %.1f%n",
+            "M rows/s: parsing alone %.1f, to slices %.2f, with %d bytes a row%n",
             1e3 * BATCHES * ROWS / (parsed - start),
-            1e3 * BATCHES * ROWS / (System.nanoTime() - parsed));
+            1e3 * BATCHES * ROWS / (System.nanoTime() - parsed),
+            (THREADS.getCurrentThreadAllocatedBytes() - allocated) / (BATCHES * ROWS));
       }
     }
     Files.delete(dir);
   }
 
-  private static List<byte[]> batches(int segments, int degree, String letterCase) {
-    HexFormat hex = letterCase.equals("upper") ? HexFormat.of().withUpperCase() : HexFormat.of();
+  private static List<byte[]> batches(int segments, int degree, String spelling) {
+    HexFormat hex = spelling.equals("upper") ? HexFormat.of().withUpperCase() : HexFormat.of();
     var random = new Random(1);
     List<byte[]> batches = new ArrayList<>();
     for (int batch = 0; batch < BATCHES; batch++) {
@@ -83,7 +94,10 @@ final class IngestBenchmark {
         csv.append("vendor" + segment % 199 + "/topic" + segment % 53 + "/" + segment);
         long household = 100_000_000L + row / degree;
         String digest = hex.toHexDigits(household * 0x9e3779b97f4a7c15L).repeat(4);
-        csv.append("," + (letterCase.isEmpty() ? "hh" + household : digest) + "\n");
+        if (spelling.equals("base64")) {
+          digest = DigestText.converted(digest, DigestForm.BASE64);
+        }
+        csv.append("," + (spelling.isEmpty() ? "hh" + household : digest) + "\n");
       }
       batches.add(csv.toString().getBytes(UTF_8));
     }

@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.ChangeLimits;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -30,7 +29,6 @@ import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.question.Question;
 import reach.runtime.Versioned;
-import reach.wire.FormatLevel;
 
 class RevertsTest extends WithStores {
   private static final String TO_FIRST = "{'snapshot': 1, 'prefixes': ['a/']}";
@@ -307,9 +305,8 @@ class RevertsTest extends WithStores {
   }
 
   @Test
-  @ExpectedToFail(value = "A revert has only fingerprints", withExceptions = AssertionError.class)
   void aRevertBringsBackNoSecondFormOfADigest() throws IOException {
-    FormatLevel.learn(FormatLevel.SECOND);
+    upgrade();
     String hex = "ab".repeat(32);
     String base64 = Base64.getEncoder().encodeToString(HexFormat.of().parseHex(hex));
     add("a/1," + hex + "\n");

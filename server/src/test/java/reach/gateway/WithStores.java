@@ -14,18 +14,23 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import reach.base.Deadline;
 import reach.gateway.TestGateway.Pair;
 import reach.log.BlockParts;
+import reach.manifest.Command;
+import reach.manifest.Envelope;
 import reach.plan.Names;
 import reach.question.Question;
 import reach.question.Request;
+import reach.runtime.Versioned;
 import reach.sketch.Household;
 import reach.store.HouseholdNumbers;
 import reach.store.SnapshotReader;
 import reach.store.engine.LsmStore;
+import reach.wire.FormatLevel;
 import tools.jackson.databind.JsonNode;
 
 /// A gateway whose log is applied by a real store for each group.
@@ -86,6 +91,14 @@ abstract class WithStores extends WithGateway {
       }
     }
     return days;
+  }
+
+  /// Raises the catalog's level, of which the gateway hears with its next command.
+  void upgrade() {
+    Stream.concat(
+            server.machine.layout().members().stream().map(node -> new Command.Boot(node, null)),
+            Stream.of(new Command.RaiseLevel(FormatLevel.NEWEST)))
+        .forEach(command -> server.machine.apply(Versioned.write(new Envelope(0, command))));
   }
 
   long snapshot() {

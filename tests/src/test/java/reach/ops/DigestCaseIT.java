@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
+import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
@@ -26,7 +28,12 @@ class DigestCaseIT extends WithCluster {
     launch("restore", "--from", place).succeeded();
 
     run("load", "--segment", "b", both).succeeded();
-    assertThat(count("a", "b")).isOne();
+    byte[] digest = HexFormat.of().parseHex("9551f6ab".repeat(8));
+    Path base64 =
+        Files.writeString(
+            temp.resolve("base64.txt"), Base64.getEncoder().encodeToString(digest) + "\n");
+    run("load", "--segment", "d", base64).succeeded();
+    assertThat(count("a", "b", "d")).isOne();
     assertThat(launch("load", "--segment", "c", md5).err()).contains("reach digests --length 32");
     assertThat(run("digests", "--length", 32, "--case", "as_written").succeeded())
         .containsPattern("32 +as_written.*\n64 +upper");

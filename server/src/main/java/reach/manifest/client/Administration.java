@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.api.DigestCase;
+import reach.api.DigestForm;
 import reach.api.DigestSettings;
 import reach.base.Deadline;
 import reach.base.Json;
@@ -103,6 +104,19 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
         "Set the case of digests of length {} to {}",
         setting.length(),
         setting.letterCase().label());
+  }
+
+  /// Sets the form of a length of digest.
+  ///
+  /// @param force as for [#setDigestCase]
+  public void setDigestForm(int length, DigestForm form, boolean force, Deadline deadline) {
+    DigestForm current = manifest.digests(deadline).formOf(length).form();
+    // That read has told of any rise, and a voter of the last release could not read the command.
+    if (FormatLevel.current() < FormatLevel.THIRD) {
+      throw new Refusal(Reason.CONFLICT, "digests are converted only after `reach upgrade`");
+    }
+    submitAndMark(new Command.SetDigestForm(length, form, force ? current : null), deadline);
+    LOG.info("Set the form of digests of length {} to {}", length, form.label());
   }
 
   public List<Token> tokens(Deadline deadline) {

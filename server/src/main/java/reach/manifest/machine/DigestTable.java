@@ -1,13 +1,17 @@
 package reach.manifest.machine;
 
 import static reach.base.Checks.require;
+import static reach.manifest.LoadDigests.BASE64;
 
 import java.util.List;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestCase;
+import reach.api.DigestForm;
 import reach.api.DigestSettings;
+import reach.api.DigestText;
+import reach.api.FormSetting;
 import reach.base.DigestCases;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -15,9 +19,11 @@ import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Fate;
 import reach.manifest.ChangeRequest.Stage;
+import reach.manifest.Command;
 import reach.manifest.DigestUse;
 import reach.manifest.LoadDigests;
 import reach.manifest.Verdict;
+import reach.wire.FormatLevel;
 
 /// The cluster's [DigestSettings], to which every batch is held as it commits. The first change to
 /// add a length lists it. A load's batches list nothing until the load commits.
@@ -60,6 +66,78 @@ final class DigestTable {
     if (erased && DigestUse.foldsAnew(current, chosen)) {
       settings = settings.asRefolded();
     }
+    if (length == BASE64) {
+      // That allows both forms, unless digests have been converted already.
+      settings.forms().stream()
+          .filter(each -> keepsFingerprints(each, DigestForm.AS_WRITTEN))
+          .forEach(each -> changeForm(each, DigestForm.AS_WRITTEN, false));
+    }
+  }
+
+  /// For a cluster that is founded at format level 9 or later.
+  void convertFromTheStart() {
+    DigestText.LENGTHS.forEach(
+        length -> settings = settings.with(new FormSetting(length, DigestForm.HEX)));
+  }
+
+  /// For an empty cluster that reaches that level, to which batches may be on their way.
+  void convertFromNowOn() {
+    if (settings.forms().isEmpty() && !settings.lists(BASE64)) {
+      DigestText.LENGTHS.forEach(
+          length -> changeForm(settings.formOf(length), DigestForm.HEX, false));
+    }
+  }
+
+  /// @param level the cluster's
+  /// @param erased whether households may have been erased
+  void setForm(Command.SetDigestForm set, int level, boolean erased) {
+    require(DigestText.LENGTHS.contains(set.length()), "a form's length must be 32, 40, 64 or 128");
+    require(set.form() != DigestForm.UNKNOWN, "a form cannot be made unknown");
+    require(level >= FormatLevel.THIRD, "forms need format level 9");
+    FormSetting current = settings.formOf(set.length());
+    if (current.form() != set.replacing() && !keepsFingerprints(current, set.form())) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          ("the form of length %d is %s, and the cluster may have digests that would count twice with %s;"
+                  + " to go on, add --force or \"force\": true, and then load any segments that are stored in another form again with `reach load --replace`")
+              .formatted(set.length(), current.form().label(), set.form().label()));
+    }
+    changeForm(current, set.form(), erased);
+  }
+
+  private void changeForm(FormSetting current, DigestForm next, boolean erased) {
+    if (current.form() == next) {
+      return;
+    }
+    boolean erasedAsWritten =
+        current.erasedAsWritten() != null || (erased && current.form() == DigestForm.UNKNOWN);
+    DigestForm last = current.form().converts() ? current.form() : DigestForm.AS_WRITTEN;
+    // The catalog cannot vouch for what was hashed as written.
+    boolean leavesTraces = !last.converts() || erasedAsWritten || !keepsFingerprints(current, next);
+    List<DigestForm> earlier =
+        leavesTraces
+            ? Stream.concat(current.earlier().stream(), Stream.of(last)).distinct().toList()
+            : current.earlier();
+    settings =
+        settings.with(
+            new FormSetting(current.length(), next, earlier, erasedAsWritten ? true : null));
+  }
+
+  /// Whether the digests that are known to have been added keep their fingerprints. That knowledge
+  /// lacks the length and alphabet of Base64, and all Base64 from before format level 8.
+  private boolean keepsFingerprints(FormSetting current, DigestForm next) {
+    DigestForm form = current.form();
+    boolean hasHex = settings.lists(current.length());
+    boolean hasBase64 =
+        settings.lookAlikes().contains(BASE64)
+            || (form == DigestForm.UNKNOWN && settings.lists(BASE64));
+    boolean keepsHex = !isBase64(form) && !isBase64(next);
+    boolean keepsBase64 = !form.converts() && next != DigestForm.HEX;
+    return form == next || ((!hasHex || keepsHex) && (!hasBase64 || keepsBase64));
+  }
+
+  private static boolean isBase64(DigestForm form) {
+    return form.converts() && form != DigestForm.HEX;
   }
 
   /// Whether every digest that one setting takes has the same fingerprint under the next.
@@ -74,7 +152,7 @@ final class DigestTable {
     if (earlier != null && earlier.judge(settings).refused() == Reason.STALE) {
       return Verdict.refuse(
           Reason.CONFLICT,
-          "the case of the cluster's digests was set while this load was open; abandon it, and load again");
+          "the case or form of the cluster's digests was set while this load was open; abandon it, and load again");
     }
     DigestUse use = useOf(request);
     return use == null ? Verdict.NEW : use.judge(settings);
@@ -94,11 +172,7 @@ final class DigestTable {
     } else {
       use.added().lengths().forEach(each -> settings = settings.with(each, settings.caseOf(each)));
       if (use.lookAlikes() != null) {
-        var all = new TreeSet<>(settings.lookAlikes());
-        all.addAll(use.lookAlikes().lengths());
-        settings =
-            new DigestSettings(
-                settings.lengths(), settings.otherLengths(), settings.refolded(), List.copyOf(all));
+        settings = settings.withLookAlikes(use.lookAlikes().lengths());
       }
     }
   }

@@ -279,6 +279,11 @@ public final class ManifestMachine implements StateMachine {
     return requests.erasures().any() || layout.view().restore() != null;
   }
 
+  /// Whether no digest can be stored or erased in any form.
+  private boolean canConvertDigests() {
+    return layout.view().level() >= FormatLevel.THIRD && isEmpty() && !mayHaveErased();
+  }
+
   private void checkInvariants() {
     invariant(
         timeline.horizon() <= log.snapshot(),
@@ -326,6 +331,7 @@ public final class ManifestMachine implements StateMachine {
           case Command.RaiseLevel raise -> raise.level();
           case Command.ChangeVoters _, Command.Forget _ -> 1;
           case Command.RevokeToken _, Command.SetDraining _, Command.SetDigestCase _ -> 1;
+          case Command.SetDigestForm _ -> 1;
           default -> 0;
         };
     require(number > 0 && number < 1 << 30 && asked.effect() == null, "this is no setting");
@@ -402,6 +408,8 @@ public final class ManifestMachine implements StateMachine {
               .digests()
               .set(
                   setting.length(), setting.letterCase(), replacing, isRaised() && mayHaveErased());
+      case Command.SetDigestForm set ->
+          requests.digests().setForm(set, layout.view().level(), mayHaveErased());
       case Command.RestoreDigests(long origin, DigestSettings settings) -> {
         var _ = restoreAt(origin);
         requests.digests().adopt(settings);
@@ -445,7 +453,12 @@ public final class ManifestMachine implements StateMachine {
       case Command.Boot boot -> {
         return Result.of(boot(boot));
       }
-      case Command.RaiseLevel(int level) -> raiseLevel(level, strict);
+      case Command.RaiseLevel(int level) -> {
+        raiseLevel(level, strict);
+        if (canConvertDigests()) {
+          requests.digests().convertFromNowOn();
+        }
+      }
       case Command.Truncate(long decidedOn, long through) -> {
         expectEpoch(decidedOn);
         log.truncate(through);
@@ -529,6 +542,9 @@ public final class ManifestMachine implements StateMachine {
           found(id, spec);
           change(ViewChanges.atLeastAt(layout.view(), Objects.requireNonNullElse(level, 0)));
           timeline = timeline.madeAt(layout.view().level());
+          if (canConvertDigests()) {
+            requests.digests().convertFromTheStart();
+          }
           barEarlierFences(strict);
         }
       }
