@@ -74,7 +74,7 @@ final class BlockCopies {
         .toList();
   }
 
-  /// Whether every block of a node has all its copies on nodes that stay.
+  /// Whether every block of a node has a quorum of copies on nodes that stay.
   static boolean canRelease(String node, Observation observation) {
     Layout layout = observation.layout();
     long epoch = observation.progress().epoch();
@@ -84,11 +84,14 @@ final class BlockCopies {
             .filter(observation::keepsBlocks)
             .filter(each -> observation.log(each).orElseThrow().auditedEpoch() >= epoch)
             .collect(Collectors.toSet());
-    int wanted = layout.copies(Role.LOG);
     // Below this level a new holder does not advance the epoch.
     return layout.view().level() >= FormatLevel.SECOND
         && holdersWith(node, observation)
-            .allMatch(holders -> holders.stream().filter(complete::contains).count() >= wanted);
+            .distinct()
+            .allMatch(
+                holders ->
+                    layout.hasQuorum(
+                        Role.LOG, log -> holders.contains(log) && complete.contains(log)));
   }
 
   private static Stream<List<String>> holdersWith(String node, Observation observation) {

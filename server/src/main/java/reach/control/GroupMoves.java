@@ -1,6 +1,7 @@
 package reach.control;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.cluster.Member;
 import reach.cluster.Role;
@@ -22,6 +25,9 @@ import reach.shard.ShardReport;
 ///
 /// The log cannot be truncated while an incoming node has no copy. So a move starts only towards a
 /// node with room, and is cancelled as soon as it cannot finish or is no longer needed.
+///
+/// No move leaves a group in fewer failure domains than its [quorum][Layout#quorum] needs. Its last
+/// holder in a second domain stays even if it is dead, and the log is kept for that holder.
 final class GroupMoves {
   /// A wave costs a second or more of heartbeats and checks, however little it copies. So it gives
   /// a target up to this many groups, as long as they are together a few seconds' copying.
@@ -80,7 +86,7 @@ final class GroupMoves {
     Placement placement = layout.placement(group);
     String incoming = placement.incoming();
     if (incoming != null) {
-      if (mustLeave(incoming, group)) {
+      if (mustLeave(incoming, group) || narrows(layout, placement)) {
         move(group, Placement.settled(placement.holders()));
       } else if (observation.hasCaughtUp(incoming, group) || hasOvertaken(incoming, group)) {
         move(group, Placement.settled(placement.future()));
@@ -89,39 +95,80 @@ final class GroupMoves {
       }
       return;
     }
-    List<String> holders = placement.holders();
-    String lost =
-        holders.stream()
-            .filter(node -> cannotKeep(node, group))
-            .findFirst()
-            .or(() -> holders.stream().filter(layout::isDraining).findFirst())
-            .orElse(null);
-    boolean needed = lost != null || holders.size() < layout.copies(Role.SHARD);
-    String outgoing =
-        needed ? lost : holders.stream().filter(lag.failed()::contains).findFirst().orElse(null);
-    boolean hasSource = !observation.copies(group).isEmpty() || observation.logRebuilds();
-    if (hasSource && (needed || outgoing != null)) {
-      List<String> coping =
-          holders.stream().filter(node -> !observation.isOutOfHeap(node)).toList();
-      bestTarget(group, outgoing, node -> capacity.hasRoom(node, group, inHeapOf(node), coping))
-          .filter(target -> needed || !isOnProbation(target))
-          .ifPresent(target -> move(group, new Placement(holders, target.name(), outgoing)));
-    } else if (hasSource) {
-      FullDisks.stoppingAdds(group, observation).stream()
-          .findFirst()
-          .ifPresent(full -> relieve(full, group));
+    if (observation.copies(group).isEmpty() && !observation.logRebuilds()) {
+      return;
     }
+    List<String> holders = placement.holders();
+    List<String> lost =
+        Stream.concat(
+                holders.stream().filter(node -> cannotKeep(node, group)),
+                holders.stream().filter(layout::isDraining))
+            .toList();
+    List<String> failed = holders.stream().filter(lag.failed()::contains).toList();
+    Optional<Placement> next;
+    if (!lost.isEmpty()) {
+      next = firstOf(lost, node -> replacing(node, group));
+    } else if (holders.size() < layout.copies(Role.SHARD)) {
+      next = replacing(null, group);
+    } else if (!failed.isEmpty()) {
+      next =
+          firstOf(
+              failed,
+              node ->
+                  replacing(node, group).filter(to -> !lag.onProbation().contains(to.incoming())));
+    } else {
+      next = firstOf(FullDisks.stoppingAdds(group, observation), full -> relieving(full, group));
+    }
+    next.ifPresent(moving -> move(group, moving));
+  }
+
+  /// A holder that only another domain may replace must not keep the others waiting.
+  private static Optional<Placement> firstOf(
+      List<String> outgoing, Function<String, Optional<Placement>> moveFrom) {
+    return outgoing.stream().map(moveFrom).flatMap(Optional::stream).findFirst();
+  }
+
+  private Optional<Placement> replacing(@Nullable String outgoing, int group) {
+    List<String> holders = layout.placement(group).holders();
+    List<String> coping = holders.stream().filter(node -> !observation.isOutOfHeap(node)).toList();
+    return bestTarget(
+            group, outgoing, node -> capacity.hasRoom(node, group, inHeapOf(node), coping))
+        .map(target -> new Placement(holders, target.name(), outgoing));
+  }
+
+  /// Whether a move takes a group out of the failure domains that its quorum needs.
+  private static boolean narrows(Layout layout, Placement moving) {
+    return layout.spansQuorum(Role.SHARD, moving.holders())
+        && !layout.spansQuorum(Role.SHARD, moving.future());
+  }
+
+  /// The holders that should leave a group, but are its last in a second failure domain.
+  static List<String> lastInASecondDomain(Observation observation, Set<String> gone) {
+    Layout layout = observation.layout();
+    return layout.view().placements().stream()
+        .filter(placement -> placement.incoming() == null)
+        .map(Placement::holders)
+        .flatMap(
+            holders ->
+                holders.stream()
+                    .filter(
+                        node ->
+                            gone.contains(node)
+                                || layout.isDraining(node)
+                                || observation.isOutOfHeap(node))
+                    .filter(node -> narrows(layout, new Placement(holders, null, node))))
+        .distinct()
+        .toList();
   }
 
   /// With adds stopped, a nearly full disk never comes to fail.
-  private void relieve(String full, int group) {
+  private Optional<Placement> relieving(String full, int group) {
     List<String> holders = layout.placement(group).holders();
     Predicate<String> fits =
         node ->
             hasRoomForTables(node, group, full)
                 && capacity.hasRoom(node, group, inHeapOf(node), holders);
-    bestTarget(group, full, fits)
-        .ifPresent(target -> move(group, new Placement(holders, target.name(), full)));
+    return bestTarget(group, full, fits).map(target -> new Placement(holders, target.name(), full));
   }
 
   /// A target that had room only for the copy would count as nearly full once it had that.
@@ -175,11 +222,13 @@ final class GroupMoves {
     if (awaited || finders.isEmpty()) {
       return false;
     }
+    String finder = finders.getFirst();
+    Comparator<String> leavingFirst =
+        Comparator.comparing((String node) -> narrows(layout, new Placement(holders, finder, node)))
+            .thenComparing(node -> !gone.contains(node));
     String outgoing =
-        holders.size() < layout.copies(Role.SHARD)
-            ? null
-            : holders.stream().filter(gone::contains).findFirst().orElse(holders.getFirst());
-    move(group, new Placement(holders, finders.getFirst(), outgoing));
+        holders.size() < layout.copies(Role.SHARD) ? null : Collections.min(holders, leavingFirst);
+    move(group, new Placement(holders, finder, outgoing));
     return true;
   }
 
@@ -230,6 +279,7 @@ final class GroupMoves {
     }
     return targets.stream()
         .filter(node -> !holders.contains(node.name()) && roomOn(node.name()) >= needed)
+        .filter(node -> !narrows(layout, new Placement(holders, node.name(), outgoing)))
         .filter(node -> fits.test(node.name()) && !observation.cannotCopy(node.name(), group))
         .min(
             Comparator.comparing(this::isOnProbation)

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import reach.cluster.Role;
 import reach.log.LogNode;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
@@ -252,6 +253,13 @@ record Observation(
   /// catalog that has lost entries may list blocks that are gone.
   boolean hasCurrentCopy(int group) {
     return layout().placement(group).holders().stream().anyMatch(node -> isCurrent(node, group));
+  }
+
+  /// Whether the holders that have a copy span the quorum's failure domains, if all the holders do.
+  boolean hasCopiesApart(int group) {
+    List<String> holders = layout().placement(group).holders();
+    var whole = holders.stream().filter(node -> copy(node, group).isPresent()).toList();
+    return layout().spansQuorum(Role.SHARD, whole) || !layout().spansQuorum(Role.SHARD, holders);
   }
 
   /// Whether a copy keeps pace, near enough to the log's end to answer in time.

@@ -122,6 +122,7 @@ final class Reconciler {
             .withWarnings(room.warnings())
             .withWarnings(lag.warnings())
             .withWarnings(moves.isEmpty() ? stuckDrains(observation) : List.of())
+            .withWarnings(moves.isEmpty() ? keptForItsDomain(observation, gone) : List.of())
             .withWarnings(lingering.stream().map(Reconciler::stillHoldsBlocks).toList());
     retired.update(status);
     statusLog.update(status, observation);
@@ -180,6 +181,15 @@ final class Reconciler {
         .distinct()
         .map(
             "The drain of %s waits for another shard node with room for its groups, on its disk and in its heap."
+                ::formatted)
+        .toList();
+  }
+
+  /// For a round in which no move could be planned.
+  private static List<String> keptForItsDomain(Observation observation, Set<String> gone) {
+    return GroupMoves.lastInASecondDomain(observation, gone).stream()
+        .map(
+            "%s keeps groups whose other copies share a failure domain. They move once a shard node outside that domain has room, or once all those nodes are drained."
                 ::formatted)
         .toList();
   }

@@ -188,12 +188,14 @@ final class Statuses {
         observation.manifest().levels().get(name));
   }
 
-  /// Whether a node has a folder of a group whose holders have no current copy.
+  /// Whether a node has a folder of a group whose holders have no current copy, or copies in too
+  /// few failure domains.
   private boolean mayHaveLastCopy(String node) {
     return observation.shard(node).stream()
         .flatMap(shard -> shard.folders().stream())
         .filter(group -> group < layout.view().placements().size())
-        .anyMatch(group -> !observation.hasCurrentCopy(group));
+        .anyMatch(
+            group -> !observation.hasCurrentCopy(group) || !observation.hasCopiesApart(group));
   }
 
   /// A node with no replica to speak for is taken to be at the start of the log.

@@ -7,7 +7,8 @@ final class Truncation {
   private Truncation() {}
 
   /// The newest snapshot that every replica of every group has on disk. A node that is still making
-  /// its copy counts too, since it will need the blocks that follow that copy.
+  /// its copy counts too, since it will need the blocks that follow that copy. [GroupMoves] keeps
+  /// the replicas in two failure domains, so this never rests on the word of one.
   static long coveredThrough(Observation observation) {
     long covered = observation.progress().snapshot();
     for (int group : observation.groups().toArray()) {

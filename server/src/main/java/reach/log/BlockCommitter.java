@@ -6,16 +6,18 @@ import static reach.base.Checks.invariant;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
+import reach.cluster.Quorum;
 import reach.cluster.Role;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
@@ -29,8 +31,9 @@ import reach.runtime.Host;
 import reach.runtime.Retry;
 import reach.runtime.Timing;
 
-/// Takes one block through the three steps before an acknowledgement: it is synced on three log
-/// nodes, committed in the catalog, and that commit is marked on three log nodes.
+/// Takes one block through the three steps before an acknowledgement: it is synced on a
+/// [quorum][Layout#quorum] of log nodes, committed in the catalog, and that commit is marked on
+/// such a quorum.
 ///
 /// Each gateway has its own place in the ring of log nodes and uses the three that follow, so the
 /// load is even and there are few distinct triples. Later ones stand in for any that is slow.
@@ -112,33 +115,36 @@ final class BlockCommitter {
   }
 
   private List<String> store(byte[] block, Deadline deadline) {
+    Duration whole = deadline.remaining();
     try {
       return Retry.until(
           host.scheduler(),
           deadline,
           Retry.LATER,
           Reason.UNAVAILABLE::equals,
-          () -> storeOnce(block, deadline));
+          () -> storeOnce(block, whole.minus(deadline.remaining()), deadline));
     } catch (Refusal refusal) {
       throw new Refusal(
           refusal.reason() == Reason.OVERLOADED ? Reason.OVERLOADED : Reason.UNAVAILABLE,
-          "fewer than %d log nodes can take a block: %s"
-              .formatted(manifest.layout().copies(Role.LOG), refusal.detail()));
+          "fewer than %s can take a block: %s"
+              .formatted(manifest.layout().quorum(Role.LOG).describe("log"), refusal.detail()));
     }
   }
 
-  private List<String> storeOnce(byte[] block, Deadline deadline) {
+  /// @param spent on earlier attempts. This one gets as much more, or a link that is slow but works
+  ///   would carry the block's beginning over and over.
+  private List<String> storeOnce(byte[] block, Duration spent, Deadline deadline) {
     Layout layout = manifest.currentLayout(deadline);
-    int copies = layout.copies(Role.LOG);
+    Quorum quorum = layout.quorum(Role.LOG);
     Duration delay = LogNode.hedgeDelay(block.length);
     // In a bulk load, large blocks queue for seconds. Copying or resending them then would
     // leave the log nodes with nothing but wasted work.
     long queueing = block.length / CONGESTED_BYTES_PER_MILLI;
     Duration maxDelay = Timing.MAX_HEDGE_DELAY.plusMillis(queueing);
-    Deadline attempt = deadline.atMost(Timing.ATTEMPT_TIMEOUT.plusMillis(3 * queueing));
+    Deadline attempt = deadline.atMost(Timing.ATTEMPT_TIMEOUT.plusMillis(3 * queueing).plus(spent));
     var call = new Hedger.Call(LogNode.PUT, block, delay, maxDelay, attempt);
-    List<Member> holders = host.hedger().callQuorum(candidates(layout, block.length), copies, call);
-    invariant(Set.copyOf(holders).size() >= copies, "a block has too few copies to commit");
+    List<Member> holders = host.hedger().callQuorum(candidates(layout, block.length), quorum, call);
+    invariant(quorum.isMetBy(holders), "a block has too few copies to commit");
     return holders.stream().map(Member::name).toList();
   }
 
@@ -151,13 +157,23 @@ final class BlockCommitter {
       var near = ring.subList(0, Math.min(ring.size(), BULK_CHOICES));
       Collections.copy(near, host.hedger().quickestFirst(LogNode.PUT, near));
     }
-    var spread = new ArrayList<Member>();
-    var others = new ArrayList<Member>();
-    for (Member log : host.hedger().healthyFirst(LogNode.PUT, manifest.silentLast(ring))) {
-      boolean repeats = spread.stream().anyMatch(other -> other.domain().equals(log.domain()));
-      (repeats ? others : spread).add(log);
-    }
-    spread.addAll(others);
-    return manifest.silentLast(spread).stream().limit(MAX_CANDIDATES).toList();
+    List<Member> spread =
+        domainsInTurn(host.hedger().healthyFirst(LogNode.PUT, manifest.silentLast(ring)));
+    // The leader's silent nodes may be the only ones in another domain, and within this one's
+    // reach.
+    return Stream.concat(
+            manifest.silentLast(spread).stream().limit(MAX_CANDIDATES),
+            spread.stream().limit(Layout.COPIES))
+        .distinct()
+        .toList();
+  }
+
+  /// The first node of each domain, then the second of each, and so on. So a large domain cannot
+  /// crowd the others out of the candidates.
+  private static List<Member> domainsInTurn(List<Member> logs) {
+    var counts = new HashMap<String, Integer>();
+    var turns = new HashMap<Member, Integer>();
+    logs.forEach(log -> turns.put(log, counts.merge(log.domain(), 1, Integer::sum)));
+    return logs.stream().sorted(Comparator.comparing(log -> turns.getOrDefault(log, 0))).toList();
   }
 }

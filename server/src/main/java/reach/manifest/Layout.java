@@ -13,11 +13,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
+import reach.cluster.Quorum;
 import reach.cluster.Role;
 import reach.cluster.VoterSet;
 
@@ -27,11 +29,15 @@ public final class Layout {
   /// How many copies of each block and each group a large enough cluster keeps.
   public static final int COPIES = 3;
 
+  /// With fewer failure domains, the loss of one would leave too few for a [#quorum] of two.
+  private static final int DOMAINS_TO_SPARE_ONE = 3;
+
   private final List<Member> founders;
   private final View view;
   private final VoterSet voters;
   private final Map<String, Member> members = new LinkedHashMap<>();
   private final Map<Role, List<Member>> rings = new HashMap<>();
+  private final Map<Role, Integer> domainCounts = new HashMap<>();
 
   private Layout(List<Member> founders, View view) {
     this.founders = founders;
@@ -45,6 +51,7 @@ public final class Layout {
     for (Role role : Role.values()) {
       var active = members().stream().filter(m -> m.has(role) && !isDraining(m.name()));
       rings.put(role, interleaveDomains(active.toList()));
+      domainCounts.put(role, Quorum.domainsOf(ring(role)));
     }
   }
 
@@ -155,9 +162,32 @@ public final class Layout {
     return Math.min(COPIES, ring(role).size());
   }
 
+  /// The nodes of a role that must have a block, a mark or a group before anything relies on it:
+  /// the full number, in two failure domains if the role spans three or more. So the loss of one
+  /// domain neither takes every copy nor stops ingest. What the log has saved in two domains stays
+  /// in two once it is truncated, even if the shard nodes span only two.
+  ///
+  /// Nodes that are down count until they are drained, since a partition looks like their loss.
+  public Quorum quorum(Role role) {
+    int own = domainCounts.getOrDefault(role, 0);
+    int most = Math.max(own, domainCounts.getOrDefault(Role.LOG, 0));
+    return new Quorum(copies(role), Math.min(own, most >= DOMAINS_TO_SPARE_ONE ? 2 : 1));
+  }
+
+  /// Whether these nodes are in as many failure domains as a role's [#quorum] needs.
+  public boolean spansQuorum(Role role, Collection<String> names) {
+    return quorum(role).isSpannedBy(named(names));
+  }
+
+  /// Whether those of a role's nodes that pass a test make its [#quorum]. Draining ones never
+  /// count.
+  public boolean hasQuorum(Role role, Predicate<String> counts) {
+    return quorum(role).isMetBy(ring(role).stream().filter(m -> counts.test(m.name())).toList());
+  }
+
   /// How many failure domains these nodes are in.
   public long domainsOf(Collection<String> names) {
-    return named(names).stream().map(Member::domain).distinct().count();
+    return Quorum.domainsOf(named(names));
   }
 
   public boolean sharesDomain(Member member, Collection<String> others) {

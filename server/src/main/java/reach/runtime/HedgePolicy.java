@@ -12,17 +12,24 @@ interface HedgePolicy {
   /// What a call has done so far.
   ///
   /// @param open the attempts that have not ended, oldest first
-  /// @param missing how many more replies the call needs
+  /// @param answered the nodes whose replies were accepted
   /// @param now on the scheduler's clock
   /// @param ageNanos the time since the call began
   /// @param idleNanos the time since it last asked a node
-  record Progress(List<Attempt> open, int missing, long now, long ageNanos, long idleNanos) {}
+  record Progress(
+      List<Attempt> open, List<Peer> answered, long now, long ageNanos, long idleNanos) {}
 
   /// The nodes that may be asked, in order of preference.
   List<Peer> candidates();
 
-  default int needed() {
-    return 1;
+  /// Whether the replies of these nodes would end the call.
+  default boolean suffice(List<Peer> peers) {
+    return !peers.isEmpty();
+  }
+
+  /// Whether a further node's reply could bring the call nearer to its end.
+  default boolean helps(Peer peer, Progress progress) {
+    return true;
   }
 
   /// How much longer the open attempts are counted on; zero or less once they are overdue.
@@ -30,7 +37,8 @@ interface HedgePolicy {
 
   /// The node to ask now, or null to wait.
   ///
-  /// @param free the candidates that are not being asked, and have not refused in this round
+  /// @param free the candidates that would help, are not being asked, and have not refused in this
+  ///   round
   default @Nullable Peer choose(List<Peer> free, Progress progress) {
     return free.getFirst();
   }

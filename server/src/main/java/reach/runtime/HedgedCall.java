@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -44,6 +45,7 @@ final class HedgedCall<T> {
 
   private final List<Attempt> open = new ArrayList<>();
   private final List<Reply> replies = new ArrayList<>();
+  private final List<Peer> answered = new ArrayList<>();
   private final Map<Peer, Long> askedAt = new HashMap<>();
 
   /// The nodes that are not to be asked now. Those in `askAgain` are released by the next round.
@@ -107,7 +109,7 @@ final class HedgedCall<T> {
       return;
     }
     timer.cancel();
-    if (replies.size() >= policy.needed()) {
+    if (policy.suffice(answered)) {
       result.complete(finish.apply(replies));
     } else if (!policy.persists() && tooFewAreLeft()) {
       throw lastRefusal != null ? lastRefusal : unavailable("too few nodes to ask for " + method);
@@ -126,13 +128,16 @@ final class HedgedCall<T> {
   /// Asks one node and returns 0, or returns how long to wait.
   private long askIfDue() {
     long now = now();
-    int missing = policy.needed() - replies.size();
-    var progress = new HedgePolicy.Progress(open, missing, now, now - begunAt, now - lastAskedAt);
-    long untilOverdue = open.size() < missing ? 0 : policy.nanosUntilOverdue(progress);
+    var progress = new HedgePolicy.Progress(open, answered, now, now - begunAt, now - lastAskedAt);
+    long untilOverdue =
+        policy.suffice(answeredOrOpen().toList()) ? policy.nanosUntilOverdue(progress) : 0;
     if (untilOverdue > 0 || pausedUntil - now > 0) {
       return Math.max(untilOverdue, pausedUntil - now);
     }
-    List<Peer> free = policy.candidates().stream().filter(peer -> !taken.contains(peer)).toList();
+    List<Peer> free =
+        policy.candidates().stream()
+            .filter(peer -> !taken.contains(peer) && policy.helps(peer, progress))
+            .toList();
     if (free.isEmpty() && !askAgain.isEmpty()) {
       taken.removeAll(askAgain);
       askAgain.clear();
@@ -148,8 +153,12 @@ final class HedgedCall<T> {
   }
 
   private boolean tooFewAreLeft() {
-    int neverAsked = policy.candidates().size() - askedAt.size();
-    return replies.size() + open.size() + neverAsked < policy.needed();
+    Stream<Peer> neverAsked = policy.candidates().stream().filter(p -> !askedAt.containsKey(p));
+    return !policy.suffice(Stream.concat(answeredOrOpen(), neverAsked).toList());
+  }
+
+  private Stream<Peer> answeredOrOpen() {
+    return Stream.concat(answered.stream(), open.stream().map(Attempt::peer));
   }
 
   private void ask(Peer peer) {
@@ -194,8 +203,9 @@ final class HedgedCall<T> {
       return;
     }
     replies.add(reply);
+    answered.add(peer);
     policy.answered(took);
-    if (replies.size() == policy.needed()) {
+    if (policy.suffice(answered)) {
       open.stream()
           .filter(loser -> now() - loser.startedAt() > 2 * took)
           .forEach(loser -> policy.outrun(loser.peer(), now() - loser.startedAt()));

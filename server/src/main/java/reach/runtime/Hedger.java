@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.cluster.Address;
 import reach.cluster.Member;
+import reach.cluster.Quorum;
 import reach.rpc.Transport;
 
 /// Sends a request to one of several nodes, and to another if the first refuses or is slow. So a
@@ -138,15 +140,16 @@ public final class Hedger {
 
   /// The first reply from any candidate, as for [#callQuorum].
   public byte[] callOne(List<Member> candidates, Call call) {
-    return await(startQuorum(candidates, 1, call, all -> all.getFirst().bytes()), call);
+    return await(
+        startQuorum(candidates, Quorum.ofAny(1), call, all -> all.getFirst().bytes()), call);
   }
 
-  /// Waits until `needed` candidates have answered, and returns those. They are asked in the order
-  /// of [#healthyFirst]. As soon as too few are left, this rethrows the last refusal.
-  public List<Member> callQuorum(List<Member> candidates, int needed, Call call) {
+  /// Waits until a quorum of the candidates has answered, and returns those. They are asked in the
+  /// order of [#healthyFirst]. As soon as too few are left, this rethrows the last refusal.
+  public List<Member> callQuorum(List<Member> candidates, Quorum quorum, Call call) {
     List<Address> answered =
         await(
-            startQuorum(candidates, needed, call, all -> all.stream().map(Reply::from).toList()),
+            startQuorum(candidates, quorum, call, all -> all.stream().map(Reply::from).toList()),
             call);
     return candidates.stream().filter(node -> answered.contains(node.rpc())).toList();
   }
@@ -221,10 +224,11 @@ public final class Hedger {
   }
 
   private <T> CompletableFuture<T> startQuorum(
-      List<Member> candidates, int needed, Call call, Function<List<Reply>, T> finish) {
+      List<Member> candidates, Quorum quorum, Call call, Function<List<Reply>, T> finish) {
     String method = call.method();
-    var peers = healthyFirst(method, candidates).stream().map(n -> health.peer(method, n.rpc()));
-    var policy = new QuorumPolicy(peers.toList(), needed, call, health.latency(method));
+    var peers = new LinkedHashMap<Peer, Member>();
+    healthyFirst(method, candidates).forEach(n -> peers.put(health.peer(method, n.rpc()), n));
+    var policy = new QuorumPolicy(peers, quorum, call, health.latency(method));
     return new HedgedCall<>(this, policy, method, call.request(), call.deadline(), finish).start();
   }
 }

@@ -106,7 +106,7 @@ class HedgerTest {
     Peer first = policy.candidates().getFirst();
     first.callStarted(now - waited);
     var open = List.of(new HedgedCall.Attempt(first, now - waited, new CompletableFuture<>()));
-    var progress = new HedgePolicy.Progress(open, 1, now, waited, waited);
+    var progress = new HedgePolicy.Progress(open, List.of(), now, waited, waited);
     return policy.choose(policy.candidates().subList(1, 3), progress) != null;
   }
 

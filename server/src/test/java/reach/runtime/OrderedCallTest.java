@@ -18,6 +18,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Address;
 import reach.cluster.Member;
+import reach.cluster.Quorum;
 import reach.cluster.Role;
 import reach.rpc.LocalNetwork;
 
@@ -73,7 +74,7 @@ class OrderedCallTest {
   void aQuorumAsksOneMoreNodeForEachThatRefuses() {
     serve(node -> node == 1 ? refuse(Reason.OVERLOADED) : node);
 
-    assertThat(hedger.callQuorum(NODES, 3, call(NEVER)))
+    assertThat(hedger.callQuorum(NODES, Quorum.ofAny(3), call(NEVER)))
         .extracting(Member::name)
         .containsExactly("n0", "n2", "n3");
     assertThat(asked).containsExactlyInAnyOrder(0, 1, 2, 3);
@@ -92,7 +93,7 @@ class OrderedCallTest {
 
     var call = new Hedger.Call("ask", new byte[0], Duration.ofMillis(10), NEVER, deadline);
 
-    assertThat(hedger.callQuorum(NODES, 3, call)).hasSize(3);
+    assertThat(hedger.callQuorum(NODES, Quorum.ofAny(3), call)).hasSize(3);
     assertThat(asked).containsExactlyInAnyOrder(1, 2, 3);
   }
 
@@ -100,7 +101,8 @@ class OrderedCallTest {
   void aQuorumThatCannotFormGivesTheLastRefusalWithoutWaiting() {
     serve(node -> node > 1 ? refuse(Reason.OVERLOADED) : node);
 
-    assertThatThrownBy(() -> hedger.callQuorum(NODES, 3, call(NEVER))).hasMessage("not now");
+    assertThatThrownBy(() -> hedger.callQuorum(NODES, Quorum.ofAny(3), call(NEVER)))
+        .hasMessage("not now");
   }
 
   @Test

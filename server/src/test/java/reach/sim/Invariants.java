@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import reach.cluster.Member;
+import reach.cluster.Role;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.manifest.ClusterStatus;
@@ -28,6 +31,7 @@ final class Invariants {
         new EachSnapshotHasOneSpec(),
         new PinsLastTheirPeriod(world),
         new CommitsFollowThreeSyncs(cluster),
+        new NoDomainHasEveryCopy(cluster),
         new NamedBlocksAreNeverDeleted(cluster),
         new TruncationLeavesThreeCopies(cluster),
         new HealthyMeansWhole(cluster));
@@ -136,6 +140,47 @@ final class Invariants {
               block);
         }
       }
+    }
+  }
+
+  /// Where a role spans three failure domains, no block is committed, and none is truncated, on the
+  /// word of one. [CommitsFollowThreeSyncs] and [TruncationLeavesThreeCopies] look at the disks.
+  static final class NoDomainHasEveryCopy implements Invariant {
+    private final Cluster cluster;
+
+    NoDomainHasEveryCopy(Cluster cluster) {
+      this.cluster = cluster;
+    }
+
+    @Override
+    public void applied(Command command, Progress before, Progress after) {
+      if (command instanceof Command.Commit(Block block, _, _, _)
+          && after.snapshot() > before.snapshot()) {
+        checkSpread(Role.LOG, cluster.named(block.holders()), block);
+      }
+      if (command instanceof Command.ReleaseBlocks) {
+        cluster.raft.truth.state().log().blocks().stream()
+            .filter(Block::addsPairs)
+            .forEach(block -> checkSpread(Role.LOG, cluster.named(block.holders()), block));
+      }
+      if (after.truncated() > before.truncated()) {
+        for (int group = 0; group < cluster.groups(); group++) {
+          checkSpread(Role.SHARD, cluster.holders(group), "group " + group);
+        }
+      }
+    }
+
+    private void checkSpread(Role role, List<SimNode> holders, Object data) {
+      check(
+          domains(holders.stream().map(node -> node.member)) > 1
+              || domains(cluster.raft.truth.layout().ring(role).stream()) < 3,
+          "one domain has every copy",
+          data,
+          holders);
+    }
+
+    private static long domains(Stream<Member> nodes) {
+      return nodes.map(Member::domain).distinct().count();
     }
   }
 

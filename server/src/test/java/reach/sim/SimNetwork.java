@@ -46,6 +46,9 @@ final class SimNetwork {
   /// The calls that are lost, each as its caller and its method.
   final Set<List<String>> lostCalls = new HashSet<>();
 
+  /// How much later calls arrive, by their caller, their receiver and their method.
+  final Map<List<String>, Duration> lateCalls = new HashMap<>();
+
   private final Map<String, Long> busyUntilNanos = new HashMap<>();
 
   /// Sees each request's method and bytes, and may replace the reply's.
@@ -142,7 +145,14 @@ final class SimNetwork {
             }
           });
       if (!lostCalls.contains(List.of(name, method)) && !unresolved.contains(to.host())) {
-        send(name, to.host(), () -> deliver(to.host(), method, request, timeout, reply));
+        Runnable sending =
+            () -> send(name, to.host(), () -> deliver(to.host(), method, request, timeout, reply));
+        Duration late = lateCalls.get(List.of(name, to.host(), method));
+        if (late == null) {
+          sending.run();
+        } else {
+          process.later(late, sending);
+        }
       }
       return reply;
     }

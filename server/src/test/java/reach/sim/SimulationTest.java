@@ -43,7 +43,7 @@ class SimulationTest {
     runSeeds(shape, seeds, Nemesis::run);
   }
 
-  private static void runSeeds(Cluster.Shape shape, long seeds, Consumer<Cluster> script) {
+  static void runSeeds(Cluster.Shape shape, long seeds, Consumer<Cluster> script) {
     long first = Long.getLong("sim.first", 0);
     List<AssertionError> failures =
         LongStream.range(first, first + seeds)

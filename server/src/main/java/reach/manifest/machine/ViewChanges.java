@@ -88,6 +88,15 @@ public final class ViewChanges {
                 .formatted(node, Layout.COPIES, role.label(), String.join(" or ", silent)));
       }
     }
+    // Once the log lacks its quorum, drains of the nodes that are gone are the way to regain it.
+    Layout after = layout.with(drain(layout, node));
+    if (layout.hasQuorum(Role.LOG, not(down::contains))
+        && !after.hasQuorum(Role.LOG, not(down::contains))) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "draining %s would leave fewer than %s; start or drain those that are down, or add a node"
+              .formatted(node, after.quorum(Role.LOG).describe("live log")));
+    }
   }
 
   private static View undrain(Layout layout, String node) {

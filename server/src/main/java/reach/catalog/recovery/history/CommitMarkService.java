@@ -11,6 +11,7 @@ import reach.base.Refusal;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.Witness;
 import reach.cluster.Member;
+import reach.cluster.Quorum;
 import reach.cluster.Role;
 import reach.manifest.View;
 import reach.manifest.client.CommitMarker;
@@ -109,10 +110,10 @@ final class CommitMarkService implements AutoCloseable {
     Hedger hedger = host.hedger().over(roles);
     return new CommitMarker() {
       @Override
-      public void write(List<Member> candidates, int copies, Deadline deadline) {
+      public void write(List<Member> candidates, Quorum quorum, Deadline deadline) {
         byte[] seen = Versioned.write(marks.mark().seen());
         var call = new Hedger.Call(WRITE, seen, Timing.DISK_HEDGE_DELAY, deadline);
-        writeOutside(hedger, hedger.callQuorum(candidates, copies, call), seen, deadline);
+        writeOutside(hedger, hedger.callQuorum(candidates, quorum, call), seen, deadline);
       }
 
       @Override
@@ -140,7 +141,7 @@ final class CommitMarkService implements AutoCloseable {
     try {
       hedger.callQuorum(
           others,
-          (int) Math.min(missing, others.size()),
+          Quorum.ofAny((int) Math.min(missing, others.size())),
           new Hedger.Call(WRITE, seen, Timing.DISK_HEDGE_DELAY, brief));
     } catch (Refusal _) {
       // The log nodes have the mark.

@@ -24,7 +24,7 @@ import reach.runtime.Versioned;
 /// On the catalog's leader, carries out the change of voters that the manifest holds. Any leader
 /// goes on where the last one stopped. For each step of one voter:
 ///
-/// 1. Most voters from before the step and from after it, and three log nodes, store the
+/// 1. Most voters from before the step and from after it, and a quorum of log nodes, store the
 ///    [VoterSet]. So no voter that restarts can miss it; see
 ///    [reach.catalog.recovery.RecoveryProtocol].
 /// 2. Raft takes the step.
@@ -75,8 +75,7 @@ public final class VoterChanger implements Loop.Step {
     Set<String> stored = news.tell(layout.members(), set);
     toldVersion = host.voters().get().version();
     nextTelling = host.scheduler().after(Timing.IDLE_PERIOD);
-    long logs = layout.ring(Role.LOG).stream().filter(log -> stored.contains(log.name())).count();
-    boolean enough = set.mostAreAmong(stored) && logs >= layout.copies(Role.LOG);
+    boolean enough = set.mostAreAmong(stored) && layout.hasQuorum(Role.LOG, stored::contains);
     if (set.changing().isPresent()
         && voter.takeStep(set, () -> machine.layout().voters().equals(set), enough)
         && record(set)) {

@@ -31,6 +31,7 @@ import reach.catalog.recovery.Witness;
 import reach.cluster.Address;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
+import reach.cluster.Quorum;
 import reach.cluster.Role;
 import reach.cluster.VoterSet;
 import reach.manifest.Configs;
@@ -323,10 +324,11 @@ final class CommitMarkTest {
     var service = new CommitMarkService(host, () -> Reports.BLANK, new AddedNodes(host));
     CommitMarker writer = service.writer(host.transport());
 
-    writer.write(nodes.subList(0, 3), 3, soon());
+    writer.write(nodes.subList(0, 3), Quorum.ofAny(3), soon());
     await().until(() -> marked.size() == 5);
     network.kill(nodes.get(4).rpc());
-    assertThatCode(() -> writer.write(nodes.subList(0, 3), 3, soon())).doesNotThrowAnyException();
+    assertThatCode(() -> writer.write(nodes.subList(0, 3), Quorum.ofAny(3), soon()))
+        .doesNotThrowAnyException();
   }
 
   @Test
