@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import reach.load.input.BadInput;
 
@@ -17,13 +16,8 @@ public final class ChangeCodes {
   /// Each set in the order of its characters.
   private static final Pattern OF_CHANGES = Pattern.compile("DIU?|DU|AC?DM?U?|CDR?U?|AR|\\+-");
 
-  /// The names of columns whose letters are known to be no changes, however few of them occur.
-  /// Those that are `vague` do not explain an `I` or a `U`.
-  private static final Pattern OF_GRADES =
-      Pattern.compile(
-          "(?!.*(change|chg|cdc|delta|dml|operation)).*"
-              + "((tier|grade|band|rating|rank|party|zone|cohort)(code|cd|id|letter|name)?"
-              + "|(?<vague>class|level|variant|group))");
+  /// Under a name with a subject of its own, fewer letters are rather grades, parties or flights.
+  private static final Pattern ONLY_OF_CHANGES = Pattern.compile("DIU|AC?D(M|U|MU)|CDR?U");
 
   /// Spreadsheets write these in their user's language, and Access writes -1 for yes.
   private static final Pattern YES =
@@ -51,17 +45,14 @@ public final class ChangeCodes {
     private final Function<String, BadInput> refusal;
     private final SortedSet<String> codes = new TreeSet<>();
     private final Flag flag;
-    private final boolean hasGrades;
-    private final boolean isVague;
+    private final Pattern ofChanges;
     private boolean hasOtherValues;
     private boolean isUnsorted;
     private String last = "";
     private long values;
 
     private Column(String name, Flag flag, Function<String, BadInput> refusal) {
-      Matcher grades = OF_GRADES.matcher(Schema.plain(name));
-      hasGrades = grades.matches();
-      isVague = hasGrades && grades.group("vague") != null;
+      ofChanges = Subjects.lacksOwn(name) ? OF_CHANGES : ONLY_OF_CHANGES;
       this.flag = flag;
       this.refusal = refusal;
     }
@@ -93,9 +84,7 @@ public final class ChangeCodes {
 
     private void judge() {
       String all = String.join("", codes);
-      boolean areGrades = hasGrades && !(isVague && (codes.contains("I") || codes.contains("U")));
-      boolean marksChanges = !areGrades && OF_CHANGES.matcher(all).matches();
-      if (!hasOtherValues && (marksChanges || flag.endsSomeRow(all))) {
+      if (!hasOtherValues && (ofChanges.matcher(all).matches() || flag.endsSomeRow(all))) {
         throw refusal.apply(
             "has only %s, which may mark rows as %s"
                 .formatted(

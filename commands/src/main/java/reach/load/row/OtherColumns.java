@@ -33,36 +33,30 @@ public final class OtherColumns {
       Pattern.compile(
           "delet(?!t)|remov(?!ie)|expir|opt(ed)?out|\\bopt(ed)? out|un ?subscri|suppress|tombstone"
               + "|ttl(?![ei])|\\b(valid|effective|eff|active) (to|through|thru|till|end)\\b"
-              + "|(?<!(week|month|quarter|year|period|report|session) )"
-              + "\\b(end(s|ed)?|exit(ed)?|left|revoked|deactivated|terminat(ed|ion))"
+              + "|(^|\\b(\\w{1,3}|%s) )".formatted(Subjects.OF_PAIR)
+              + "(end(s|ed)?|exit(ed)?|left|revoked|deactivated|terminat(ed|ion))"
               + " ?(date|datetime|dt|dttm|day|time|timestamp|ts|at|on)\\b");
 
-  private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\h_.-]+|(?<=\\p{Ll})(?=\\p{Lu})");
-
-  private static final String REMOVED =
-      "removed|deleted|exited|expired|unsubscribed|opted ?out|revoked|deactivated|suppressed";
-
   private static final String REMOVAL =
-      REMOVED + "|remov(e|al)|delet(e|ion)|exit|expire|inactive|unsubscribe|opt ?out|ended|revoke";
-
-  private static final String SUBJECT =
-      "audience|segment|list|user|member(ship)?|subscription|email|row|record|soft|hard|pending"
-          + "|gdpr|ccpa|op|household|sms";
+      "remov(e|ed|al)|delet(e|ed|ion)|exit(ed)?|expired?|unsubscribed?|opt(ed)? ?out|revoked?"
+          + "|inactive|ended|deactivated|suppressed";
 
   /// Matches a value's words. They may say what was left or why, as `Audience Exited` does, while
-  /// `Expired Warranty` and `Hair Removal` name things.
+  /// `Expired Warranty`, `Product Removed` and `remove_from_cart` are about other things.
   private static final Pattern REMOVING_VALUE =
       Pattern.compile(
-          "del|drop(ped)?|(((%s) ){0,2}(%s)|((?!(no[tn]?|never) )\\w+ ){1,2}(%s))"
-                  .formatted(SUBJECT, REMOVAL, REMOVED)
-              + "( (from|by|of|audience|segment|list)\\b.*)?");
+          "(%1$s ){0,2}(%2$s)( (from( \\w+){0,2} (%1$s|group|cohort)|from all|by|of|audience|segment|list)\\b.*)?"
+              .formatted(Subjects.OF_PAIR, REMOVAL));
+
+  /// These are also a first name, an airport and a noun, so they count only by the column's name.
+  private static final Pattern SHORT_REMOVAL = Pattern.compile("del|drop(ped)?");
 
   /// Each removal has one of these. They spare other values the patterns.
   private static final List<String> ROOTS =
       List.of("remov", "del", "drop", "ex", "activ", "unsub", "opt", "revok", "ended", "suppr");
 
   private static final int LONGEST_REMOVAL = 32;
-  private static final String MAY_CHANGE = "may say that some pairs are removed or expire";
+  private static final String MAY_CHANGE = "may say that some rows are removed or expire";
 
   /// Text in quotes, as in JSON and Python, or a bare word or number between marks, as DuckDB and
   /// Athena write it. A `:` or `=` after it makes it a name.
@@ -215,7 +209,7 @@ public final class OtherColumns {
     String word = value.trim().strip();
     if (levels > 0 && isStructured(word)) {
       checkItems(path, word, levels - 1);
-    } else if (!word.isEmpty() && (retracts(path, word) || saysRemoval(word))) {
+    } else if (!word.isEmpty() && (retracts(path, word) || saysRemoval(path, word))) {
       throw refusal(path, "says " + BadInput.quote(value));
     }
   }
@@ -237,7 +231,7 @@ public final class OtherColumns {
         || (word.startsWith("-1") && ChangeCodes.whole(word).equals("-1") && isSign(path));
   }
 
-  private static boolean saysRemoval(String value) {
+  private static boolean saysRemoval(String path, String value) {
     if (value.length() > LONGEST_REMOVAL
         || !Character.isLetter(value.charAt(0))
         || !Character.isLetter(value.charAt(value.length() - 1))) {
@@ -246,14 +240,12 @@ public final class OtherColumns {
     String lower = value.toLowerCase(Locale.ROOT);
     for (String root : ROOTS) {
       if (lower.contains(root)) {
-        return REMOVING_VALUE.matcher(words(value)).matches();
+        return SHORT_REMOVAL.matcher(lower).matches()
+            ? Subjects.lacksOwn(path.substring(path.lastIndexOf('.') + 1))
+            : REMOVING_VALUE.matcher(Subjects.words(value)).matches();
       }
     }
     return false;
-  }
-
-  private static String words(String text) {
-    return BETWEEN_WORDS.matcher(text).replaceAll(" ").toLowerCase(Locale.ROOT);
   }
 
   /// Whether text may be an object or a list, as exports write a nested value into one cell.
@@ -280,7 +272,7 @@ public final class OtherColumns {
 
   private static boolean isChanging(String name) {
     return CHANGING_NAME.matcher(Schema.plain(name)).matches()
-        || CHANGING_WORD.matcher(words(name)).find();
+        || CHANGING_WORD.matcher(Subjects.words(name).strip()).find();
   }
 
   private BadInput refusal(String path, String finding) {

@@ -130,7 +130,9 @@ final class StrayLines {
     if (rows < ENOUGH_HOUSEHOLDS && !first.isBlank()) {
       learnFirstCell(Ids.unpadded(first));
     }
-    if ((isTotal(first) || isComment(first)) && !isAllowed(first)) {
+    if ((isTotal(first) || isComment(first))
+        && !isAllowed(first)
+        && (columns.holdsId(0) || marksItsRow(first, segment, below))) {
       throw refusal(
           row,
           written,
@@ -295,6 +297,14 @@ final class StrayLines {
     String rest = IdShape.COMMENT_MARK.matcher(first).replaceFirst("");
     return (rest.startsWith(" ") || rest.contains("/") || firstStems.contains(IdShape.stem(rest)))
         && (first.startsWith("#") || !new ListShape(firstCells).isAsRandom(first));
+  }
+
+  /// A column that is not read may hold any text, such as `#4/12 Elm St` or the brand `Total`. So
+  /// there a total must be the last row, and a comment a cell like the others behind a mark.
+  private boolean marksItsRow(String first, String segment, Lookahead below) {
+    return isTotal(first)
+        ? !isOfTheList(segment) && !below.hasNext()
+        : first.startsWith("# ") || first.indexOf(' ') < 0;
   }
 
   private boolean isAllowed(String first) {
