@@ -1,9 +1,12 @@
 package reach.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
@@ -74,6 +77,27 @@ class BrokenS3Test {
   void aPassingErrorDoesNotMakeAnObjectMissing(int status) throws IOException {
     spoilOnce("a.csv", _ -> FakeS3.error(status));
     assertThat(load("t/day=1/a.csv").saved()).containsExactly("s>h1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t/day=1/a.csv", "t/day=1/"})
+  void aRefusalForAWrongClockIsNotFinal(String key) throws IOException {
+    spoilOnce("GET", _ -> FakeS3.error(403, "RequestTimeTooSkewed"));
+    assertThat(load(key).saved()).contains("s>h1");
+  }
+
+  @Test
+  void aHeaderThatIsCutPrintsNoStackTrace() throws IOException {
+    spoilOnce("a.csv", _ -> "HTTP/1.1 206 X\r\nLast-Modified: Sun, 10 Ja");
+    var printed = new ByteArrayOutputStream();
+    PrintStream err = System.err;
+    System.setErr(new PrintStream(printed, true, UTF_8));
+    try {
+      assertThat(load("t/day=1/a.csv").saved()).containsExactly("s>h1");
+    } finally {
+      System.setErr(err);
+    }
+    assertThat(printed.toString(UTF_8)).doesNotContain("awssdk");
   }
 
   @Test

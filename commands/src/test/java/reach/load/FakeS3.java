@@ -91,7 +91,11 @@ final class FakeS3 implements AutoCloseable {
   }
 
   static String error(int status) {
-    return reply(status, "", "<Error><Message>No</Message></Error>");
+    return error(status, "Other");
+  }
+
+  static String error(int status, String code) {
+    return reply(status, "", "<Error><Code>" + code + "</Code><Message>No</Message></Error>");
   }
 
   private static String reply(int status, String headers, String body) {

@@ -57,10 +57,15 @@ final class Patience {
     }
   }
 
-  /// Only a refusal is. The library reports a cut reply with many kinds of exception besides
-  /// [SdkException].
-  private static boolean isFinal(Exception failure) {
+  /// Only a refusal is, of ours or of S3. The library reports a cut reply with many kinds of
+  /// exception besides [SdkException]. It takes S3's time from a refusal for a wrong clock, so the
+  /// next request has the right one.
+  static boolean isFinal(Exception failure) {
+    if (S3Errors.badCertificate(failure) != null) {
+      return true;
+    }
     return failure instanceof S3Exception answer
+        && !answer.isClockSkewException()
         && HttpStatusFamily.of(answer.statusCode())
             .isOneOf(HttpStatusFamily.REDIRECTION, HttpStatusFamily.CLIENT_ERROR)
         && answer.statusCode() != HttpStatusCode.REQUEST_TIMEOUT

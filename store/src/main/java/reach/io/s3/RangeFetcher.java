@@ -40,6 +40,9 @@ record RangeFetcher(S3Client client, Patience patience) {
               : Long.parseLong(range.substring(range.indexOf('/') + 1));
       return Optional.of(new S3Entry(bucket, key, size, requireNonNullElse(head.eTag(), "")));
     } catch (S3Exception answer) {
+      if (!Patience.isFinal(answer)) {
+        throw answer;
+      }
       return switch (answer.statusCode()) {
         case RANGE_NOT_SATISFIABLE -> empty;
         // Keys that may not list a bucket get 403 for an object that is missing. The listing that

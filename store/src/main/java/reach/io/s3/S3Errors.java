@@ -1,6 +1,8 @@
 package reach.io.s3;
 
 import java.nio.file.FileSystemException;
+import java.security.cert.CertificateException;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /// Puts a failed request to S3 into words.
@@ -15,7 +17,21 @@ final class S3Errors {
               + answer.statusCode()
               + (message == null ? "" : ": " + message.replaceFirst("\\.$", "")));
     }
+    if (badCertificate(failure) instanceof CertificateException untrusted) {
+      return because(
+          "S3's certificate is not trusted (%s); if it is from your own authority, name that one's file in AWS_CA_BUNDLE"
+              .formatted(String.valueOf(untrusted.getMessage()).replaceFirst("^.*Exception: ", "")));
+    }
     return because("no whole answer from S3: " + failure.getMessage());
+  }
+
+  static @Nullable CertificateException badCertificate(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException found) {
+        return found;
+      }
+    }
+    return null;
   }
 
   static FileSystemException because(String reason) {
