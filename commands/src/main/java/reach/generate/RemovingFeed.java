@@ -85,7 +85,7 @@ record RemovingFeed(LayeredGenerator data, LiveFeed plain) implements LiveFeed {
 
     void next(ChangeSink sink) {
       for (int tries = 0; segments.isEmpty(); tries++) {
-        require(tries < MOST_TRIES, "there are too few pairs to remove any; pass --no-removals");
+        require(tries < MOST_TRIES, "there are too few pairs to remove any; give more --pairs");
         household = dice.below(data.households());
         if (isLeaver(household) && !data.isGiant(household)) {
           data.segmentsOf(household, segments);

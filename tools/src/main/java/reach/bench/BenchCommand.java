@@ -113,7 +113,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Recipe recipe() {
-    return load.noRemovals ? data.recipe() : data.recipe().withRemovals();
+    return data.recipe().withRemovals();
   }
 
   private List<String> upOptions() {

@@ -38,11 +38,6 @@ final class LoadOptions {
       description = "Live pairs a second from this machine, such as 2M; 0 for none.")
   private long pairsPerSecond = 2_000_000;
 
-  @Option(
-      names = "--no-removals",
-      description = "Live batches only add, as release 0.3.0 needs. Give it in every phase.")
-  boolean noRemovals;
-
   @Option(names = "--batch-rows", paramLabel = "N", description = "Rows in a live batch.")
   private int batchRows = 50_000;
 

@@ -82,15 +82,6 @@ class BenchCommandTest {
   }
 
   @Test
-  void withoutRemovalsItDrivesAClusterThatKnowsNone() throws IOException {
-    try (FakeGateway gateway = new FakeGateway(Bug.IGNORES_REMOVALS)) {
-      assertThat(
-              bench(gateway, "--no-removals", "--check-answers=24", "--check-seconds=0").status())
-          .isZero();
-    }
-  }
-
-  @Test
   void noticesOneGatewayOfTwoThatRepeatsAPlanDifferently() throws IOException {
     try (FakeGateway gateway = new FakeGateway(Bug.SECOND_GATEWAY_DIFFERS)) {
       Outcome outcome = bench(gateway, "--phases=load,plan", "--url=" + gateway.secondUrl());
