@@ -11,6 +11,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -107,6 +108,8 @@ public final class Main {
 
   /// Every command, with expected failures reported in one line and bugs with their stack trace.
   public static CommandLine commandLine(Class<?>... moreCommands) {
+    // Numbers are read by programs and typed back, so they keep their digits in every language.
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     CommandLine commands = new CommandLine(new Main());
     for (Class<?> command : moreCommands) {
       commands.addSubcommand(command);

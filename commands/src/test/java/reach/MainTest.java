@@ -1,13 +1,23 @@
 package reach;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.DefaultLocale;
 
 class MainTest {
   @Test
   void aDateInAnotherFormIsRefusedWithAnExample() {
     assertThatThrownBy(() -> Main.commandLine().parseArgs("load", "--day", "1/5/2027", "a.csv"))
         .hasMessageEndingWith("'--day': '1/5/2027' is not a date such as 2027-01-05");
+  }
+
+  @Test
+  @DefaultLocale("ar-EG")
+  void numbersKeepTheirDigitsInEveryLanguage() {
+    assertThat("%d".formatted(7)).isNotEqualTo("7");
+    var _ = Main.commandLine();
+    assertThat("%,d".formatted(7_000)).isEqualTo("7,000");
   }
 }

@@ -387,7 +387,7 @@ final class Failover {
       if (lastRefusal != null) {
         return lastRefusal;
       }
-      String silence = "no gateway answered within %d ms".formatted(call.timeout().toMillis());
+      String silence = "no gateway answered within %s ms".formatted(call.timeout().toMillis());
       return new Refusal(
           Reason.UNAVAILABLE, lastFailure == null ? silence : silence + "; " + lastFailure);
     }

@@ -8,12 +8,17 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
 
 /// Puts the failure to read a user's file into words.
 public final class FileErrors {
+  /// A path keeps only one of an address's two slashes.
+  private static final Pattern ADDRESS = Pattern.compile("(\\w{2,}):/(?!/)");
+
   private FileErrors() {}
 
   /// A small file's bytes.
@@ -26,7 +31,13 @@ public final class FileErrors {
   }
 
   public static Refusal cannotRead(String file, IOException failure) {
-    return new Refusal(Reason.MALFORMED, "cannot read %s: %s".formatted(file, cause(failure)));
+    Matcher address = ADDRESS.matcher(file);
+    String cause =
+        failure instanceof NoSuchFileException && address.lookingAt()
+            ? "this command reads no %s:// addresses; copy it to a disk first"
+                .formatted(address.group(1))
+            : cause(failure);
+    return new Refusal(Reason.MALFORMED, "cannot read %s: %s".formatted(file, cause));
   }
 
   private static @Nullable String cause(IOException failure) {

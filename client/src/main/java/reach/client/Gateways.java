@@ -54,6 +54,10 @@ final class Gateways {
     require(!urls.isEmpty(), "no gateway address was given");
     for (URI url : urls) {
       require(
+          url.getHost() != null || !String.valueOf(url.getAuthority()).contains("_"),
+          "the host of %s has an underscore, which Java takes in no host's name; use an alias without one, or the IP address"
+              .formatted(url));
+      require(
           ("http".equals(url.getScheme()) || "https".equals(url.getScheme()))
               && url.getHost() != null
               && url.getQuery() == null

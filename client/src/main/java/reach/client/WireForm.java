@@ -74,7 +74,7 @@ final class WireForm {
     Problem problem = problemIn(response.body());
     String detail =
         Objects.requireNonNullElse(
-            problem.detail(), "%s answered with status %d".formatted(response.uri(), status));
+            problem.detail(), "%s answered with status %s".formatted(response.uri(), status));
     return new Refusal(
         reason(status, Objects.requireNonNullElse(problem.type(), "")),
         detail,

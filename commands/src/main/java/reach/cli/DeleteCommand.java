@@ -22,6 +22,7 @@ import reach.base.Refusal;
 import reach.base.Words;
 import reach.client.ReachClient;
 import reach.load.SegmentParts;
+import reach.load.input.BadInput;
 
 @Command(
     name = "delete",
@@ -58,6 +59,9 @@ public final class DeleteCommand implements Callable<Integer> {
 
   /// An ID or prefix that seems misspelled.
   private @Nullable String unknown;
+
+  /// What each prefix held, and the IDs that matched, in words.
+  private final List<String> matched = new ArrayList<>();
 
   private int deletions;
   private long snapshot;
@@ -110,8 +114,8 @@ public final class DeleteCommand implements Callable<Integer> {
             : " That was too much for one deletion, so it was split by segment into %d."
                 .formatted(deletions);
     Terminal.result(
-        "Deleted.%s %s Snapshot %d no longer holds them."
-            .formatted(split, before.tell(), snapshot));
+        "Deleted %s.%s %s Snapshot %d no longer holds them."
+            .formatted(String.join(", and ", matched), split, before.tell(), snapshot));
     return exitCode();
   }
 
@@ -126,12 +130,22 @@ public final class DeleteCommand implements Callable<Integer> {
   }
 
   /// A misspelled name deletes nothing, which the user must hear of.
-  private static List<String> unmatched(ReachClient client, Selection all) {
+  private List<String> unmatched(ReachClient client, Selection all) {
     List<String> unmatched = new ArrayList<>();
     try {
-      all.prefixes().stream()
-          .filter(prefix -> client.segments(prefix, 1).matches() == 0)
-          .forEach(unmatched::add);
+      for (String prefix : all.prefixes()) {
+        SegmentList found = client.segments(prefix, 1);
+        if (found.matches() == 0) {
+          unmatched.add(prefix);
+        } else {
+          matched.add(
+              "%s with %s under %s"
+                  .formatted(
+                      AnswerText.count(found.matches(), "segment"),
+                      AnswerText.count(found.pairs(), "pair"),
+                      BadInput.quote(prefix)));
+        }
+      }
       if (!all.segments().isEmpty()) {
         unmatched.addAll(unknownAmong(client, all.segments()));
       }
@@ -141,6 +155,14 @@ public final class DeleteCommand implements Callable<Integer> {
       }
       // The deletion itself reports any other fault of the request or the token.
       unmatched.addAll(refusal.segments());
+    }
+    Set<String> ids = new LinkedHashSet<>(all.segments());
+    unmatched.forEach(ids::remove);
+    if (!ids.isEmpty()) {
+      matched.add(
+          "%s by ID (%s)"
+              .formatted(
+                  AnswerText.count(ids.size(), "segment"), BadInput.quote(List.copyOf(ids))));
     }
     return unmatched;
   }

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import reach.api.DetailReceipt;
+import reach.api.When;
 import reach.base.Refusal;
 import reach.client.FileErrors;
 import reach.client.ReachClient;
@@ -50,19 +51,25 @@ public final class DescribeCommand implements Callable<Integer> {
         () -> {
           try (ReachClient client = connection.open();
               var parts = new DetailParts()) {
-            return read(parts) ? send(parts, client) : Terminal.FAILED;
+            return read(parts, client) ? send(parts, client) : Terminal.FAILED;
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
         });
   }
 
-  private boolean read(DetailParts parts) {
+  private boolean read(DetailParts parts, ReachClient client) {
     boolean piped = file.toString().equals("-");
     String name = piped ? "standard input" : file.toString();
     List<Refusal.BadRow> bad;
     try (InputStream in = piped ? System.in : Files.newInputStream(file)) {
-      bad = RateCard.read(in, options, note -> Terminal.note(name + ": " + note), parts::add);
+      bad =
+          RateCard.read(
+              in,
+              options,
+              new IdLists(client, When.NOW)::hasHad,
+              note -> Terminal.note(name + ": " + note),
+              parts::add);
     } catch (IOException e) {
       throw FileErrors.cannotRead(name, e);
     }

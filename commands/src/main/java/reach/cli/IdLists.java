@@ -187,7 +187,7 @@ record IdLists(ReachClient client, When when) {
     }
   }
 
-  private boolean hasHad(String id) {
+  boolean hasHad(String id) {
     return !id.isEmpty() && id.getBytes(UTF_8).length <= IdLimits.BYTES && client.hasHadSegment(id);
   }
 

@@ -37,6 +37,7 @@ import reach.load.Loader;
 import reach.load.PrefixRefresh;
 import reach.load.Replacer;
 import reach.load.Throttle;
+import reach.load.input.BadInput;
 import reach.load.input.ReadOptions;
 
 @Command(
@@ -292,23 +293,28 @@ public final class LoadCommand implements Callable<Integer> {
             ? ""
             : " That was too much for one commit, so it was split by segment into %d."
                 .formatted(result.commits());
-    return "Replaced %s with %s, and emptied %s. They had %s before.%s %s Snapshot %d holds them."
+    return "Replaced %s with %s, and emptied %s%s. They had %s before.%s %s %s"
         .formatted(
             AnswerText.count(result.segments(), "segment"),
             amount,
             AnswerText.count(result.segmentsEmptied(), "segment"),
+            result.emptied().isEmpty() ? "" : ": " + BadInput.quote(result.emptied()),
             AnswerText.count(result.pairsBefore(), "pair"),
             split,
             before.tell(),
-            result.snapshot());
+            holding(result.snapshot()));
   }
 
   private String loaded(LoadReport report, String amount, SnapshotBefore before) {
     String verb = options.mayRemove() ? "Applied" : "Loaded";
     return report.pairs() == 0
         ? "%s %s.".formatted(verb, amount)
-        : "%s %s. %s Snapshot %s holds them."
-            .formatted(verb, amount, before.tell(), report.snapshot());
+        : "%s %s. %s %s".formatted(verb, amount, before.tell(), holding(report.snapshot()));
+  }
+
+  /// Only the shards know who was erased, and they drop those pairs after a batch is acknowledged.
+  private static String holding(long snapshot) {
+    return "Snapshot %s holds them, except for any erased households.".formatted(snapshot);
   }
 
   private static boolean onTerminal() {

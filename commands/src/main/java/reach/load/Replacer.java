@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -120,6 +121,7 @@ public final class Replacer {
   /// @param read the first pass. If it did not succeed, nothing was sent.
   /// @param snapshot holds every new segment
   /// @param pairsBefore what the segments held, with those that were emptied
+  /// @param emptied those segments, largest first, if the token may list them
   /// @param left the segments that were not replaced, since their files have no rows
   public record Result(
       LoadReport read,
@@ -128,6 +130,7 @@ public final class Replacer {
       long snapshot,
       long pairsBefore,
       long segmentsEmptied,
+      List<String> emptied,
       List<String> left) {}
 
   private record Part(String load, List<String> segments) {}
@@ -174,7 +177,7 @@ public final class Replacer {
     LoadReport read = loader.send(new Uploader((_, _) -> 0, counting, parallel), Progress.NONE);
     List<String> left = read.succeeded() ? loader.segmentsWithoutPairs(read) : List.of();
     if (!read.succeeded() || rows.isEmpty()) {
-      return new Result(read, 0, 0, 0, 0, 0, left);
+      return new Result(read, 0, 0, 0, 0, 0, List.of(), left);
     }
     if (refresh != null && !left.isEmpty()) {
       throw Inputs.refusal(
@@ -201,7 +204,8 @@ public final class Replacer {
         snapshot = refresh.empty(retired);
       }
       long emptied = sum(LoadSize::segmentsEmptied) + retired.size();
-      return new Result(read, rows.size(), commits, snapshot, pairsBefore(), emptied, left);
+      List<String> names = refresh == null || emptied == 0 ? List.of() : emptiedBy(refresh);
+      return new Result(read, rows.size(), commits, snapshot, pairsBefore(), emptied, names, left);
     } catch (Refusal refusal) {
       String detail = refusal.detail().replace(Shrinkage.WAIVER_OF_COMMIT, WAIVER);
       throw new Refusal(refusal.reason(), detail + ". " + changed(refusal, parts.size()));
@@ -314,7 +318,7 @@ public final class Replacer {
     }
     long namedPairs = 0;
     for (SegmentList.Entry segment : refresh.segments()) {
-      if (rows.containsKey(new String(Batcher.cell(segment.id().getBytes(UTF_8)), UTF_8))) {
+      if (isNamed(segment)) {
         namedPairs += segment.size();
       } else {
         retired.add(segment.id());
@@ -322,6 +326,23 @@ public final class Replacer {
       }
     }
     return namedPairs;
+  }
+
+  private boolean isNamed(SegmentList.Entry segment) {
+    return rows.containsKey(new String(Batcher.cell(segment.id().getBytes(UTF_8)), UTF_8));
+  }
+
+  /// The refresh has been made by now, so no refusal may fail it.
+  private List<String> emptiedBy(PrefixRefresh refresh) {
+    try {
+      return refresh.segments().stream()
+          .filter(segment -> !isNamed(segment))
+          .sorted(Comparator.comparingLong(SegmentList.Entry::size).reversed())
+          .map(SegmentList.Entry::id)
+          .toList();
+    } catch (Refusal _) {
+      return List.of();
+    }
   }
 
   /// Abandons a part, and opens smaller ones for its segments.

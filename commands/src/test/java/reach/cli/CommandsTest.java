@@ -380,9 +380,18 @@ class CommandsTest {
     assertThat(run.request()).isEqualTo("segment,household\n\"a,b\",1\n");
     assertThat(run.out())
         .startsWith("Loaded 1 pair from 1 file")
-        .endsWith("The snapshot before was 2. Snapshot 3 holds them.\n");
+        .endsWith(
+            "The snapshot before was 2. Snapshot 3 holds them, except for any erased households.\n");
     assertThat(run.err()).contains("100%");
     assertThat(run(new LoadCommand(), 200, "{}", file.toString(), "--check").request()).isEmpty();
+  }
+
+  @Test
+  void anAddressThatCannotBeUsedIsRefusedWithItsCause() throws IOException {
+    assertThat(run(new LoadCommand(), 200, "{}", "--check", "gs://exports/a.csv").err())
+        .contains("no gs:// addresses");
+    assertThat(run(new LoadCommand(), 200, "{}", "--check", "absent.csv").err())
+        .contains("no such file");
   }
 
   @Test
@@ -404,7 +413,9 @@ class CommandsTest {
             "typo");
 
     assertThat(segments).containsExactly("kept");
-    assertThat(run.out()).contains("split by segment");
+    assertThat(run.out())
+        .contains("under \"a/\"", "1 segment with 1 pair under \"b/\"", "3 segments by ID (\"c\", ")
+        .contains("split by segment");
     assertThat(run.err()).contains("no segment matched", "typo").hasLineCount(1);
   }
 

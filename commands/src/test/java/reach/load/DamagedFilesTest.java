@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.load.folder.Inputs;
 import reach.load.input.ReadOptions;
 
@@ -161,21 +161,13 @@ class DamagedFilesTest {
   }
 
   @Test
-  @ExpectedToFail("The same bytes are a shorter export")
-  void textThatIsCutAtALineEndIsRefused() {
-    byte[] cut = TEXT.substring(0, TEXT.indexOf("a,h-21")).getBytes(UTF_8);
-    assertThat(replacing(cut).pairs()).isEmpty();
-  }
-
-  /// A limit: without checksums, the damaged file is one that the writer could have made.
-  @Test
-  @ExpectedToFail("The file has no checksum")
-  void parquetWithAFlippedBitInsideItsBoundsIsRefused() throws Exception {
-    byte[] file =
-        Files.readAllBytes(
-            parquet("SELECT 'a' AS segment, unnest(['h-1', 'h-4', 'h-9']) AS household"));
-    file[new String(file, ISO_8859_1).indexOf("h-4") + 2] ^= 1;
-    assertThat(replacing(file).pairs()).isEmpty();
+  void textThatIsCutAtALineEndIsRefusedIfItIsCompressed() throws IOException {
+    var packed = new ByteArrayOutputStream();
+    try (OutputStream out = storingGzip(packed)) {
+      out.write(TEXT.getBytes(UTF_8));
+    }
+    byte[] cut = Arrays.copyOf(packed.toByteArray(), packed.toString(ISO_8859_1).indexOf("a,h-21"));
+    assertThat(replacing(cut).refusal()).contains("cut short");
   }
 
   private static void assertSendsNothing(Loaded loaded) {

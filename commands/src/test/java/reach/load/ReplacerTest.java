@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.api.SegmentList;
@@ -55,16 +54,19 @@ class ReplacerTest implements Replacer.Cluster {
 
   private final PrefixRefresh refresh =
       new PrefixRefresh() {
+        private List<SegmentList.Entry> pinned = List.of();
+
         @Override
         public OpenLoad openLoad() {
           OpenLoad load = ReplacerTest.this.openLoad();
           prefixLoad = load.load();
+          pinned = underPrefix().map(id -> new SegmentList.Entry(id, live.get(id).size())).toList();
           return load;
         }
 
         @Override
         public List<SegmentList.Entry> segments() {
-          return underPrefix().map(id -> new SegmentList.Entry(id, live.get(id).size())).toList();
+          return pinned;
         }
 
         @Override
@@ -218,12 +220,11 @@ class ReplacerTest implements Replacer.Cluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "three parts of four pass for a whole export",
-      withExceptions = AssertionError.class)
-  void anExportThatLacksOnlyItsLastPartIsRefused() {
-    live.putAll(bySegment(pairs(1, 20_000)));
-    assertThatThrownBy(() -> replace(pairs(1, 15_000))).isInstanceOf(Refusal.class);
+  void anExportThatLacksOnlyItsLastPartIsRefusedIfItHasAManifest(@TempDir Path folder)
+      throws IOException {
+    Files.writeString(folder.resolve("part-00000.csv"), "segment,household\ns0,h1\n");
+    Files.writeString(folder.resolve("manifest"), "s3://b/part-00000.csv\ns3://b/part-00001.csv\n");
+    assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContaining("part-00001.csv");
   }
 
   @Test
@@ -268,16 +269,18 @@ class ReplacerTest implements Replacer.Cluster {
   void aPartThatItsChecksumShowsToHaveBeenWrittenEmptyIsNoGap(@TempDir Path folder)
       throws IOException {
     Path checksum = Files.writeString(folder.resolve(".part-00000.csv.crc"), "crc\0\0\0\2\0sum1");
-    assertThatThrownBy(() -> shrinkByAQuarterWithAnEmptyPart(folder))
+    assertThatThrownBy(() -> shrinkByAQuarterWithAnEmptyPart(folder, false))
         .hasMessageContaining("no byte in");
     Files.writeString(checksum, "crc\0\0\0\2\0");
-    shrinkByAQuarterWithAnEmptyPart(folder);
+    shrinkByAQuarterWithAnEmptyPart(folder, false);
   }
 
   @Test
-  @ExpectedToFail("a copy that failed leaves the same files")
-  void aWholeExportWithAnEmptyPartAndNoChecksumsMayShrink(@TempDir Path folder) throws IOException {
-    shrinkByAQuarterWithAnEmptyPart(folder);
+  void aWholeExportWithAnEmptyPartAndNoChecksumsMayShrinkOnRequest(@TempDir Path folder)
+      throws IOException {
+    assertThatThrownBy(() -> shrinkByAQuarterWithAnEmptyPart(folder, false))
+        .hasMessageContainingAll("part-00000.csv", "--allow-shrink");
+    shrinkByAQuarterWithAnEmptyPart(folder, true);
   }
 
   @Test
@@ -290,10 +293,11 @@ class ReplacerTest implements Replacer.Cluster {
                         .formatted(part, part == 0 ? 0 : 24))
             .toList();
     Files.writeString(folder.resolve("manifest"), "{\"entries\": " + entries + "}");
-    shrinkByAQuarterWithAnEmptyPart(folder);
+    shrinkByAQuarterWithAnEmptyPart(folder, false);
   }
 
-  private void shrinkByAQuarterWithAnEmptyPart(Path folder) throws IOException {
+  private void shrinkByAQuarterWithAnEmptyPart(Path folder, boolean allowShrink)
+      throws IOException {
     live.putAll(bySegment(pairs(1, 4)));
     for (int part = 0; part < 4; part++) {
       String text = part == 0 ? "" : "segment,household\ns0,h%d\n".formatted(part);
@@ -302,7 +306,7 @@ class ReplacerTest implements Replacer.Cluster {
     var options = Loaded.options();
     options.setReplacing(true);
     var loader = new Loader(List.of(folder), InputStream.nullInputStream(), options);
-    assertThat(new Replacer(loader, this, 3, Progress.NONE).run(false).commits()).isOne();
+    assertThat(new Replacer(loader, this, 3, Progress.NONE).run(allowShrink).commits()).isOne();
   }
 
   @ParameterizedTest
@@ -374,14 +378,15 @@ class ReplacerTest implements Replacer.Cluster {
       List<String> pairs = pairs(1 + random.nextInt(12), 1 + random.nextInt(20));
       Map<String, Set<String>> expected = bySegment(pairs);
       long before = underPrefix().mapToLong(id -> live.get(id).size()).sum();
-      long retired = underPrefix().filter(id -> !expected.containsKey(id)).count();
+      List<String> retired = underPrefix().filter(id -> !expected.containsKey(id)).toList();
 
       Replacer.Result result = replace(pairs);
 
       assertThat(live.remove("other")).hasSize(1);
       assertThat(live).isEqualTo(expected);
       assertThat(result.pairsBefore()).isEqualTo(before);
-      assertThat(result.segmentsEmptied()).isEqualTo(retired);
+      assertThat(result.segmentsEmptied()).isEqualTo(retired.size());
+      assertThat(result.emptied()).containsExactlyInAnyOrderElementsOf(retired);
     }
   }
 

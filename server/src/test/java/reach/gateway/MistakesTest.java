@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /// Mistakes that look like a request that somebody may mean.
 class MistakesTest extends WithGateway {
@@ -52,13 +51,5 @@ class MistakesTest extends WithGateway {
     return IntStream.range(0, 2_000)
         .mapToObj(format::formatted)
         .collect(Collectors.joining("\n", "segment,household\n", "\n"));
-  }
-
-  /// A limit: the same bytes are a valid batch of two new segments.
-  @Test
-  @ExpectedToFail("Nothing shows the swap")
-  void swappedColumnsWithNoSignOfItAreRefused() {
-    problem(server.upload("segment,household\nh-1,cars\nh-2,cars\n"), 400);
-    assertThat(server.dictionary.names().find("h-2")).isNegative();
   }
 }

@@ -18,9 +18,11 @@ final class Subjects {
   /// A short word may be any abbreviation, and one with a digit only numbers its column.
   private static final Pattern NO_SUBJECT = Pattern.compile(OF_PAIR + "|.{0,3}|.*\\d.*");
 
-  private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\h_.$-]+|(?<=\\p{Ll})(?=\\p{Lu})");
+  private static final Pattern BETWEEN_WORDS =
+      Pattern.compile("[\\h_.$-]+|(?<=\\p{Ll})(?=\\p{Lu})");
 
-  private static final Pattern OF_A_LOG = Pattern.compile("(?<!ex)change|chg|cdc|dml|operation|\\bop\\b");
+  private static final Pattern OF_A_LOG =
+      Pattern.compile("(?<!ex)change|chg|cdc|dml|operation|\\bop\\b");
 
   private Subjects() {}
 
@@ -29,11 +31,13 @@ final class Subjects {
     return BETWEEN_WORDS.matcher(text).replaceAll(" ").toLowerCase(Locale.ROOT);
   }
 
-  /// Whether one word is that of a log of changes, or all may be of the pair. A name may have been written with no gaps.
+  /// Whether one word is that of a log of changes, or all may be of the pair. A name may have been
+  /// written with no gaps.
   static boolean lacksOwn(String name) {
-    return OF_A_LOG.matcher(words(name)).find() || BETWEEN_WORDS
-        .splitAsStream(name)
-        .map(word -> word.toLowerCase(Locale.ROOT).replaceFirst("(?<=..)(type|code|flag)$", ""))
-        .allMatch(NO_SUBJECT.asMatchPredicate());
+    return OF_A_LOG.matcher(words(name)).find()
+        || BETWEEN_WORDS
+            .splitAsStream(name)
+            .map(word -> word.toLowerCase(Locale.ROOT).replaceFirst("(?<=..)(type|code|flag)$", ""))
+            .allMatch(NO_SUBJECT.asMatchPredicate());
   }
 }

@@ -1,6 +1,7 @@
 package reach.load.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.load.text.SegmentSheet.ABSENT;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -76,6 +78,13 @@ public final class RateCard {
         names = "--verbatim-ids",
         description = "Take IDs and names as written, though they seem to have backslash escapes.")
     boolean verbatim;
+
+    @Option(
+        names = "--ignore-column",
+        paramLabel = "NAME",
+        description = "Take every row, though this column seems to end some or to hold a detail.",
+        showDefaultValue = NEVER)
+    List<String> ignoredColumns = new ArrayList<>();
   }
 
   private RateCard(Header header, Options options) {
@@ -96,14 +105,22 @@ public final class RateCard {
             header.names(),
             List.of(segment, name, cpm),
             /* mayAdd= */ true,
-            List.of(),
+            options.ignoredColumns,
             codes,
-            _ -> "keep only the current rows, and remove that column");
+            path ->
+                "keep only the current rows, and pass --ignore-column "
+                    + BadInput.quote(path.strip()));
   }
 
   /// Gives the valid rows to `sink`, and returns the first of the others.
+  ///
+  /// @param mayBeSegment whether the cluster may ever have had an ID
   public static List<BadRow> read(
-      InputStream in, Options options, Consumer<String> notes, Consumer<DetailCsv.Row> sink)
+      InputStream in,
+      Options options,
+      Predicate<String> mayBeSegment,
+      Consumer<String> notes,
+      Consumer<DetailCsv.Row> sink)
       throws IOException {
     var sheet = new SegmentSheet(in);
     List<BadRow> bad = new ArrayList<>();
@@ -118,8 +135,8 @@ public final class RateCard {
       card.checkOtherColumns(notes);
       sheet.readRows(
           card.header,
-          // A row of any segment, known or not, would give the one above it wrong details.
-          _ -> true,
+          Math.max(card.segment, Math.max(card.name, card.cpm)),
+          mayBeSegment,
           cells -> {
             try {
               sink.accept(card.row(cells));
@@ -173,9 +190,10 @@ public final class RateCard {
             .toList();
     for (String column : others) {
       boolean mayBePrice = cpm == ABSENT && LIKE_PRICE.matcher(Schema.plain(column)).find();
-      if (mayBePrice || (name == ABSENT && LIKE_NAME.matcher(Schema.plain(column)).find())) {
+      if ((mayBePrice || (name == ABSENT && LIKE_NAME.matcher(Schema.plain(column)).find()))
+          && unread.isWatched(header.names().indexOf(column))) {
         throw new BadInput(
-            "the column %s may hold the %s; call it so, or remove it"
+            "the column %s may hold the %s; call it so, or pass --ignore-column %1$s"
                 .formatted(BadInput.quote(column), mayBePrice ? "cpm" : "name"));
       }
     }

@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import reach.api.IdLimits;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -132,10 +131,8 @@ public final class SegmentFile {
     boolean isListing = LISTING.matcher(String.join(",", header.names())).lookingAt();
     sheet.readRows(
         header,
-        id ->
-            Stream.of(id, Apostrophes.unguarded(Ids.unpadded(id)))
-                .distinct()
-                .anyMatch(mayBeSegment),
+        SegmentSheet.ABSENT,
+        mayBeSegment,
         cells -> {
           header.checkWidth(cells);
           String id = cells.get(segment);

@@ -90,7 +90,11 @@ final class SegmentSheet {
     /// @param loosest the look of the sheet's IDs that is nearest to prose
     /// @param isTight whether no cell of the sheet starts with a space
     private void checkIsOneRow(
-        List<String> cells, Look loosest, boolean isTight, Predicate<String> matters) {
+        List<String> cells,
+        Look loosest,
+        boolean isTight,
+        int lastRead,
+        Predicate<String> matters) {
       String id = cells.get(Math.min(segment(), cells.size() - 1));
       Predicate<Look> mayBeId =
           look -> look.compareTo(loosest) <= 0 || look.compareTo(Look.of(id)) <= 0;
@@ -100,7 +104,7 @@ final class SegmentSheet {
             && (column == segment()
                 || (!(isTight && isProse(cell))
                     && idsIfUnquoted(cells, column).map(Look::of).filter(mayBeId).count() > 1
-                    && hiddenIds(cells, column).anyMatch(matters)))) {
+                    && (column < lastRead || hiddenIds(cells, column).anyMatch(matters))))) {
           throw new BadInput(
               "a quote opens %s, which seems to swallow the rows below it; put that cell in quotes, and double those inside it, or if it does span lines, join them"
                   .formatted(BadInput.quote(cell)));
@@ -120,10 +124,13 @@ final class SegmentSheet {
       return cell.replace(delimiter + " ", "").indexOf(delimiter) < 0;
     }
 
-    /// Those of [#idsIfUnquoted] that are not the row's own.
+    /// Those of [#idsIfUnquoted] that are not the row's own, as written and bare.
     private Stream<String> hiddenIds(List<String> cells, int column) {
       String own = cells.get(Math.min(segment(), cells.size() - 1));
-      return idsIfUnquoted(cells, column).filter(id -> !id.equals(own));
+      return idsIfUnquoted(cells, column)
+          .filter(id -> !id.equals(own))
+          .flatMap(id -> Stream.of(id, Apostrophes.unguarded(Ids.unpadded(id))))
+          .distinct();
     }
 
     /// The segments of the rows that there would be if one cell's quotes were ordinary text.
@@ -233,8 +240,10 @@ final class SegmentSheet {
 
   /// Gives the cells of each row below the header, but for empty rows and repeats of the header.
   ///
+  /// @param lastRead the last column with a detail. A quoted cell that hid rows before it would
+  ///   give its own row another's.
   /// @param matters whether it would do harm if a quoted cell hid a row with this segment
-  void readRows(Header header, Predicate<String> matters, Consumer<List<String>> sink)
+  void readRows(Header header, int lastRead, Predicate<String> matters, Consumer<List<String>> sink)
       throws IOException {
     boolean padded = header.isPadded();
     List<CsvRecord> sample =
@@ -259,7 +268,7 @@ final class SegmentSheet {
         written -> {
           List<String> cells = padded ? written.stream().map(Ids::unpadded).toList() : written;
           if (!header.isRepeatedBy(cells)) {
-            header.checkIsOneRow(cells, loosest, isTight, matters);
+            header.checkIsOneRow(cells, loosest, isTight, lastRead, matters);
             sink.accept(cells);
           }
         });

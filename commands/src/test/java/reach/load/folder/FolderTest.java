@@ -13,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.load.Loaded;
 
 /// Which of a folder's files are loaded, refused and skipped.
@@ -200,10 +199,9 @@ class FolderTest {
   }
 
   @Test
-  @ExpectedToFail("The path is also that of the segment promo, partitioned by day")
-  void anUnescapedIdThatIsAValidPartitionIsNotReadAsAnother() throws IOException {
-    write("segment=promo/day=1/x.csv", "household\nh1\n");
-    assertThat(Loaded.files(folder).pairs()).doesNotContain("promo>h1");
+  void anIdThatLooksLikeAPartitionIsKeptByEscapingIt() throws IOException {
+    write("segment=promo%2Fday%3D1/x.csv", "household\nh1\n");
+    assertThat(Loaded.files(folder).saved()).containsExactly("promo/day=1>h1");
   }
 
   @Test

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /// In these cards, a tilde ends a line.
@@ -25,6 +24,7 @@ class RateCardTest {
         RateCard.read(
             new ByteArrayInputStream(card),
             CommandLine.populateCommand(new RateCard.Options(), options),
+            "known"::equals,
             _ -> {},
             row ->
                 rows.add(
@@ -132,9 +132,20 @@ class RateCardTest {
   }
 
   @Test
-  @ExpectedToFail("two stray quotes give the same bytes")
-  void aNameMayGoOnInALineThatIsJustLikeARow() throws IOException {
-    assertThat(read("segment,name~cars,\"Sources~web,app\"~")).startsWith("cars>Sources");
+  void aNameMayGoOnInALineThatIsJustLikeARowUnlessThatCouldHideDetails() throws IOException {
+    assertThat(read("segment,name,cpm,note~cars,x,2,\"Sources~web,app,tv,radio\"~"))
+        .isEqualTo("cars>x>2");
+    assertThat(read("segment,cpm,name~cars,2,\"Sources~web,app,tv\"~")).startsWith("cars>Sources");
+    assertThat(read("segment,cpm,name~cars,2,\"Game~known,3,TV 55\"~")).contains("swallow");
+  }
+
+  @Test
+  void aColumnThatEndsNoRowMayBeIgnored() throws IOException {
+    String card = "segment,name,cpm,TTL (days)~a,x,2,30~";
+    assertThat(read(card)).contains("--ignore-column \"TTL (days)\"").doesNotContain("pairs");
+    assertThat(read(card, "--ignore-column", "TTL (days)")).isEqualTo("a>x>2");
+    assertThat(read("segment,name,match rate~a,x,2~", "--ignore-column", "match rate"))
+        .isEqualTo("a>x>null");
   }
 
   @Test
@@ -143,9 +154,8 @@ class RateCardTest {
   }
 
   @Test
-  @ExpectedToFail("a spreadsheet that clears its last price saves the same bytes")
-  void aCardThatIsCutAfterItsLastCommaClearsNoPrice() throws IOException {
-    assertThat(read("segment,name,cpm~a,x,8~b,y,")).doesNotEndWith("b>y>");
+  void aCardWhoseCellsAreQuotedShowsACutInsideItsLast() throws IOException {
+    assertThat(read("segment,name,cpm~a,x,\"8\"~b,y,\"12.5")).contains("never closed");
   }
 
   @Test

@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.load.Loaded;
 
 /// Headers, comments and notes that tools and people leave among IDs, and IDs that only look so.
@@ -290,9 +289,9 @@ class StrayLinesTest {
   }
 
   @Test
-  @ExpectedToFail("The header is a valid ID")
-  void aHeaderWithTheShapeOfTheIdsIsNoHousehold() {
-    assertThat(Loaded.text("0\n1\n2\n", "--segment=a").pairs()).doesNotContain("a>0");
+  void aHeaderWithTheShapeOfTheIdsIsNoHouseholdOnceItIsNamed() {
+    assertThat(Loaded.text("0\n1\n2\n", "--segment=a", "--household-column=0").saved())
+        .containsExactly("a>1", "a>2");
   }
 
   @Test

@@ -17,10 +17,12 @@ final class S3Errors {
               + answer.statusCode()
               + (message == null ? "" : ": " + message.replaceFirst("\\.$", "")));
     }
-    if (badCertificate(failure) instanceof CertificateException untrusted) {
+    CertificateException untrusted = badCertificate(failure);
+    if (untrusted != null) {
       return because(
           "S3's certificate is not trusted (%s); if it is from your own authority, name that one's file in AWS_CA_BUNDLE"
-              .formatted(String.valueOf(untrusted.getMessage()).replaceFirst("^.*Exception: ", "")));
+              .formatted(
+                  String.valueOf(untrusted.getMessage()).replaceFirst("^.*Exception: ", "")));
     }
     return because("no whole answer from S3: " + failure.getMessage());
   }
