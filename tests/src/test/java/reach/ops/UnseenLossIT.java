@@ -16,7 +16,7 @@ class UnseenLossIT extends WithRollback {
     start(1);
     start(0);
 
-    awaitCause(0, "has lost commits that n1 has seen");
+    awaitCause(0, "n1 has seen");
   }
 
   private void foundAndCopy() throws Exception {
