@@ -452,7 +452,8 @@ final class TestGateway implements AutoCloseable, Queries {
 
   private synchronized Saved commit(BlockParts parts, ChangeRequest request) {
     var id = new BlockId(machine.progress().timeMillis(), nonces.incrementAndGet());
-    var commit = new Command.Commit(new Block(id, 0, 1, List.of("n0")), List.of(request));
+    var commit =
+        new Command.Commit(new Block(id, 0, 1, List.of("n0", "n1", "n2")), List.of(request));
     Outcome outcome =
         Versioned.read(machine.apply(Versioned.write(new Envelope(0, commit))), Outcome.class);
     if (outcome.verdicts().isEmpty()) {

@@ -28,6 +28,7 @@ import reach.base.Refusal;
 import reach.base.Scope;
 import reach.catalog.StateMachine;
 import reach.cluster.NodeConfig;
+import reach.cluster.Role;
 import reach.cluster.VoterSet;
 import reach.manifest.Audit;
 import reach.manifest.Block;
@@ -368,7 +369,9 @@ public final class ManifestMachine implements StateMachine {
         boolean misplaced =
             (strict && block.holders().stream().anyMatch(layout::isDraining))
                 || (writtenOn != null && layout.view().hasEndedADrainSince(writtenOn))
-                || (writtenIn != null && hasBootedSince(block.holders(), writtenIn));
+                || (writtenIn != null && hasBootedSince(block.holders(), writtenIn))
+                || (layout.view().level() >= FormatLevel.THIRD
+                    && !layout.spansQuorum(Role.LOG, block.holders()));
         return commit(block, asked == null ? List.of() : asked, misplaced, strict);
       }
       case Command.Judge(ChangeRequest request) -> {

@@ -97,7 +97,9 @@ class ConfirmationTest {
 
   @Test
   void aSavedBatchGetsItsFirstAnswerWhileANodeIsFull() {
-    var block = new Block(new BlockId(machine.progress().timeMillis(), 1), 1, 100, List.of("n0"));
+    var block =
+        new Block(
+            new BlockId(machine.progress().timeMillis(), 1), 1, 100, List.of("n0", "n1", "n2"));
     long first = manifest.submit(new Command.Commit(block, List.of(adds(1, 1))), soon()).number();
     manifest.hear(new Bulletin("n0", Progress.START, 0, List.of(), false, null, "n1 is full"));
 

@@ -28,7 +28,8 @@ class BearerTest {
   private final ManifestMachine machine = new ManifestMachine(Configs.of(4, 4, 2));
   private final Command commit =
       new Command.Commit(
-          new Block(new BlockId(0, 1), 1, 100, List.of("n0")), List.of(ChangeRequest.PLAIN, ANNS));
+          new Block(new BlockId(0, 1), 1, 100, List.of("n0", "n1", "n2")),
+          List.of(ChangeRequest.PLAIN, ANNS));
 
   @BeforeEach
   void issue() {
@@ -60,7 +61,7 @@ class BearerTest {
   void aCommitThatComesBeforeTheFirstTickAfterItsTokensEndIsRejected() {
     var ended = new Token("bob", Token.Role.PRODUCER, "02", null, new Token.Term(60, 1));
     apply(new Command.AddToken(machine.layout().view().version(), ended));
-    var block = new Block(new BlockId(0, 2), 1, 100, List.of("n0"));
+    var block = new Block(new BlockId(0, 2), 1, 100, List.of("n0", "n1", "n2"));
 
     machine.preface().forEach(machine::apply);
     apply(new Command.Commit(block, List.of(ChangeRequest.PLAIN.sentWith(ended.sha256()))));

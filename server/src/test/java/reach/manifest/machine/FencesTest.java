@@ -52,7 +52,8 @@ class FencesTest {
   /// The verdicts on a block that is rejected, and none for one that is committed.
   private List<Verdict> commitTogether(ChangeRequest... requests) {
     var id = new BlockId(machine.progress().timeMillis(), ++nonce);
-    var commit = new Command.Commit(new Block(id, 1, 100, List.of("n0")), List.of(requests));
+    var commit =
+        new Command.Commit(new Block(id, 1, 100, List.of("n0", "n1", "n2")), List.of(requests));
     return apply(commit).verdicts();
   }
 

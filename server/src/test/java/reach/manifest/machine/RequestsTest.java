@@ -41,7 +41,7 @@ class RequestsTest {
 
   private Command.Commit block(ChangeRequest... requests) {
     var id = new BlockId(machine.progress().timeMillis(), ++nonce);
-    return new Command.Commit(new Block(id, 1, 100, List.of("n0")), List.of(requests));
+    return new Command.Commit(new Block(id, 1, 100, List.of("n0", "n1", "n2")), List.of(requests));
   }
 
   private Verdict verdict(ChangeRequest request) {

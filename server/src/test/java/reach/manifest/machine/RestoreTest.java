@@ -36,7 +36,7 @@ class RestoreTest {
   }
 
   private Outcome commit(ChangeRequest request) {
-    var block = new Block(new BlockId(0, ++nonce), 1, 100, List.of("n0"));
+    var block = new Block(new BlockId(0, ++nonce), 1, 100, List.of("n0", "n1", "n2"));
     return apply(new Command.Commit(block, List.of(request)));
   }
 

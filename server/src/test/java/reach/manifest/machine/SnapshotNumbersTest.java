@@ -228,7 +228,7 @@ class SnapshotNumbersTest {
   }
 
   private Command block() {
-    var block = new Block(new BlockId(0, ++nonce), 1, 100, List.of("n0"));
+    var block = new Block(new BlockId(0, ++nonce), 1, 100, List.of("n0", "n1", "n2"));
     return new Command.Commit(block, List.of(ChangeRequest.PLAIN));
   }
 
