@@ -15,19 +15,6 @@ import reach.api.Waiver;
 
 /// What the user has said about the inputs. Whatever is null is read from each input.
 public final class ReadOptions {
-  public static final String IGNORE_STATISTICS =
-      "Take Parquet values that lie outside the least and greatest that the file states.";
-  public static final String SKIP_TITLE =
-      "What is above the header is a title, though it may be a row.";
-
-  public static final String MIXED_IDS =
-      "Take a household that is unlike the others, though it may be a header, comment or note.";
-
-  public static final String QUOTES =
-      "Whether \" quotes a cell. Default: it does, unless it seems to swallow rows.";
-  public static final String RAGGED_ROWS =
-      "Rows may lack cells at their end, or have extra empty ones.";
-
   /// The help of `--unended-line`, for each command that has it.
   public static final String UNENDED_LINE =
       "Take a last line with no line end, though it may be cut short.";
@@ -79,7 +66,7 @@ public final class ReadOptions {
   @Option(
       names = "--ignore-column",
       paramLabel = "NAME",
-      description = "Load every row, though this column seems to remove or end some.",
+      description = "Take every row, whatever this column says.",
       showDefaultValue = NEVER)
   public List<String> ignoredColumns = new ArrayList<>();
 
@@ -95,10 +82,15 @@ public final class ReadOptions {
       description = "The segment column holds lists, with this between segments.")
   private @Nullable String listSeparator;
 
-  @Option(names = "--quotes", negatable = true, description = QUOTES)
+  @Option(
+      names = "--quotes",
+      negatable = true,
+      description = "Whether \" quotes a cell. Default: it does, unless it seems to swallow rows.")
   public @Nullable Boolean quotes;
 
-  @Option(names = "--ragged-rows", description = RAGGED_ROWS)
+  @Option(
+      names = "--ragged-rows",
+      description = "Rows may lack cells at their end, or have extra empty ones.")
   public boolean raggedRows;
 
   @Option(
@@ -117,7 +109,10 @@ public final class ReadOptions {
       description = "The same in upper case, for a cluster that has them so.")
   public boolean upperCase;
 
-  @Option(names = "--mixed-ids", description = MIXED_IDS)
+  @Option(
+      names = "--mixed-ids",
+      description =
+          "Take a household that is unlike the others, though it may be a header, comment or note.")
   public boolean mixedIds;
 
   @Option(
@@ -137,13 +132,18 @@ public final class ReadOptions {
       description = "The folders below a partition such as segment=cars/ are no part of its value.")
   public boolean partitionSubfolders;
 
-  @Option(names = "--ignore-statistics", description = IGNORE_STATISTICS)
+  @Option(
+      names = "--ignore-statistics",
+      description =
+          "Take Parquet values that lie outside the least and greatest that the file states.")
   public boolean ignoreStatistics;
 
   @Option(names = "--unended-line", description = UNENDED_LINE)
   public boolean unendedLine;
 
-  @Option(names = "--skip-title", description = SKIP_TITLE)
+  @Option(
+      names = "--skip-title",
+      description = "What is above the header is a title, though it may be a row.")
   public boolean skipTitle;
 
   public boolean replacing;

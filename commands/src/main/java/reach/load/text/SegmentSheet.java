@@ -37,20 +37,6 @@ final class SegmentSheet {
   private final List<String> skipped = new ArrayList<>();
   private long line = 1;
 
-  /// How far text is from being surely an ID, and no sentence of a note.
-  private enum Look {
-    CODE,
-    WORD,
-    WORDS;
-
-    private static final Pattern STARTS_AS_CODE = Pattern.compile("\\S*[\\d/_|]");
-
-    static Look of(String text) {
-      String id = text.strip();
-      return STARTS_AS_CODE.matcher(id).lookingAt() ? CODE : id.contains(" ") ? WORDS : WORD;
-    }
-  }
-
   /// The line that names a column of segments.
   record Header(char delimiter, int line, List<String> names) {
     /// The one column with such a name, or [#ABSENT].
@@ -87,23 +73,15 @@ final class SegmentSheet {
 
     /// Refuses what has a row's width, and yet is several rows or another header.
     ///
-    /// @param loosest the look of the sheet's IDs that is nearest to prose
     /// @param isTight whether no cell of the sheet starts with a space
     private void checkIsOneRow(
-        List<String> cells,
-        Look loosest,
-        boolean isTight,
-        int lastRead,
-        Predicate<String> matters) {
+        List<String> cells, boolean isTight, int lastRead, Predicate<String> matters) {
       String id = cells.get(Math.min(segment(), cells.size() - 1));
-      Predicate<Look> mayBeId =
-          look -> look.compareTo(loosest) <= 0 || look.compareTo(Look.of(id)) <= 0;
       for (int column = 0; column < cells.size(); column++) {
         String cell = cells.get(column);
         if (RowShape.swallowsRows(cell, column, RowShape.filled(names), delimiter)
             && (column == segment()
                 || (!(isTight && isProse(cell))
-                    && idsIfUnquoted(cells, column).map(Look::of).filter(mayBeId).count() > 1
                     && (column < lastRead || hiddenIds(cells, column).anyMatch(matters))))) {
           throw new BadInput(
               "a quote opens %s, which seems to swallow the rows below it; put that cell in quotes, and double those inside it, or if it does span lines, join them"
@@ -124,24 +102,20 @@ final class SegmentSheet {
       return cell.replace(delimiter + " ", "").indexOf(delimiter) < 0;
     }
 
-    /// Those of [#idsIfUnquoted] that are not the row's own, as written and bare.
+    /// The segments, as written and bare, of the other rows that there would be if one cell's
+    /// quotes were ordinary text.
     private Stream<String> hiddenIds(List<String> cells, int column) {
       String own = cells.get(Math.min(segment(), cells.size() - 1));
-      return idsIfUnquoted(cells, column)
-          .filter(id -> !id.equals(own))
-          .flatMap(id -> Stream.of(id, Apostrophes.unguarded(Ids.unpadded(id))))
-          .distinct();
-    }
-
-    /// The segments of the rows that there would be if one cell's quotes were ordinary text.
-    private Stream<String> idsIfUnquoted(List<String> cells, int column) {
       String between = String.valueOf(delimiter);
       return IntStream.range(0, cells.size())
           .mapToObj(at -> at == column ? cells.get(at) : cells.get(at).replace(delimiter, ' '))
           .collect(Collectors.joining(between))
           .lines()
           .flatMap(
-              text -> Stream.of(text.split(Pattern.quote(between), -1)).skip(segment()).limit(1));
+              text -> Stream.of(text.split(Pattern.quote(between), -1)).skip(segment()).limit(1))
+          .filter(id -> !id.equals(own))
+          .flatMap(id -> Stream.of(id, Apostrophes.unguarded(Ids.unpadded(id))))
+          .distinct();
     }
 
     private boolean isRepeatedBy(List<String> cells) {
@@ -246,21 +220,11 @@ final class SegmentSheet {
   void readRows(Header header, int lastRead, Predicate<String> matters, Consumer<List<String>> sink)
       throws IOException {
     boolean padded = header.isPadded();
-    List<CsvRecord> sample =
-        TextHeader.rows(start, header.delimiter, new ReadOptions()).stream()
-            .filter(row -> row.getStartingLineNumber() > header.line)
-            .toList();
     boolean isTight =
         !padded
-            && sample.stream()
+            && TextHeader.rows(start, header.delimiter, new ReadOptions()).stream()
                 .flatMap(row -> row.getFields().stream())
                 .noneMatch(cell -> cell.startsWith(" "));
-    Look loosest =
-        sample.stream()
-            .flatMap(row -> row.getFields().stream().skip(header.segment()).limit(1))
-            .map(Look::of)
-            .max(Comparator.naturalOrder())
-            .orElse(Look.WORDS);
     read(
         TextHeader.reader(header.delimiter, new ReadOptions()).trimWhitespacesAroundQuotes(padded),
         new QuotesAfterSpace(),
@@ -268,7 +232,7 @@ final class SegmentSheet {
         written -> {
           List<String> cells = padded ? written.stream().map(Ids::unpadded).toList() : written;
           if (!header.isRepeatedBy(cells)) {
-            header.checkIsOneRow(cells, loosest, isTight, lastRead, matters);
+            header.checkIsOneRow(cells, isTight, lastRead, matters);
             sink.accept(cells);
           }
         });

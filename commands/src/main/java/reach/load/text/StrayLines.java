@@ -28,12 +28,11 @@ final class StrayLines {
   /// In a shorter file of pairs, a new segment is no sign of anything.
   private static final int FEWEST_BESIDE_SEGMENTS = 4;
 
-  private static final int FEWEST_ABOVE_TRAILER = 3;
   private static final int CELLS_COMPARED = 500;
 
   /// The labels with which programs start a closing record.
   private static final Pattern TRAILER =
-      Pattern.compile("(?i)(trl|trlr|trailer|eof|ftr|footer)[\\W_]?\\d+");
+      Pattern.compile("(?i)(trl|trlr|trailer|t(?=0000)|eof|end|ftr|footer)[\\W_]?\\d+");
 
   private final IdColumns columns;
   private final ReadOptions options;
@@ -55,9 +54,6 @@ final class StrayLines {
   /// The one household of each segment in the first rows, or an empty one if it has several.
   private final Map<String, String> householdBySegment = new HashMap<>();
 
-  /// Of those households that differ only in the digits at their end, the first.
-  private final Map<String, String> firstByLabel = new HashMap<>();
-
   private ListShape shape;
   private String lastSegment = "";
   private String lastHousehold = "";
@@ -69,7 +65,7 @@ final class StrayLines {
     refusesSpaces = options.erasing && header.line() == 0 && options.columns == null;
     header.cells(columns.household()).stream()
         .filter(household -> !header.names().contains(household))
-        .forEach(this::learn);
+        .forEach(households::add);
     shape = new ListShape(households);
     header.cells(0).stream().distinct().limit(CELLS_COMPARED).forEach(this::learnFirstCell);
     doubleLines = header.names().size() == 1 ? new DoubleLines(header) : null;
@@ -160,21 +156,10 @@ final class StrayLines {
     if (rows == 0 && startsWithTypes) {
       throw refusal(row, written, "looks like a second line of the header", "--mixed-ids");
     }
-    if (households.size() < ENOUGH_HOUSEHOLDS && learn(household)) {
+    if (households.size() < ENOUGH_HOUSEHOLDS && households.add(household)) {
       shape = new ListShape(households);
     }
-    if (!isOfTheList(segment) && mayBeTrailer(household) && !below.hasNext()) {
-      throw refusal(
-          row,
-          written,
-          "is unlike the other rows and ends in their count, so it may be a trailer",
-          "--mixed-ids");
-    }
-    if (rows > 0
-        && !isOfTheList(segment)
-        && !haveOneLabel(household, lastHousehold)
-        && hasTrailersLabel(household)
-        && !below.hasNext()) {
+    if (rows > 0 && !isOfTheList(segment) && isTrailer(household) && !below.hasNext()) {
       throw refusal(
           row, written, "is unlike the other rows, so it may be a trailer", "--mixed-ids");
     }
@@ -212,41 +197,16 @@ final class StrayLines {
     }
   }
 
-  /// Whether it alone ends in the count of rows, as `TRL0000006` does below six other codes. A
-  /// random code may do so by chance, but hardly after zeros.
-  private boolean mayBeTrailer(String household) {
-    if (rows < FEWEST_ABOVE_TRAILER
-        || haveOneLabel(household, lastHousehold)
-        || !RowCount.ends(household, rows)
-        || (shape.isAsRandom(household) && !household.contains("00"))) {
-      return false;
-    }
-    return !(shape.isAsRandom(household) && RowCount.ends(lastHousehold, rows - 1))
-        && firstByLabel.getOrDefault(labelOf(household), household).equals(household);
-  }
-
-  private boolean hasTrailersLabel(String household) {
+  /// Whether no other ID has its label. A random code may spell one, but hardly before zeros.
+  private boolean isTrailer(String household) {
     return !household.isEmpty()
         && "TEF".indexOf(household.charAt(0)) >= 0
         && TRAILER.matcher(household).matches()
-        && !shape.isAsRandom(household)
-        && firstByLabel.getOrDefault(labelOf(household), household).equals(household);
-  }
-
-  private static String labelOf(String id) {
-    return id.substring(0, RowCount.labelLength(id));
-  }
-
-  /// Returns whether the household is new.
-  private boolean learn(String household) {
-    firstByLabel.putIfAbsent(labelOf(household), household);
-    return households.add(household);
-  }
-
-  /// As `h-9` and `h-10` have. It spares IDs that number their rows any closer look.
-  private static boolean haveOneLabel(String one, String other) {
-    int label = RowCount.labelLength(one);
-    return one.regionMatches(0, other, 0, label) && label == RowCount.labelLength(other);
+        && (household.contains("00") || !shape.isAsRandom(household))
+        && !IdShape.stem(lastHousehold).equals(IdShape.stem(household))
+        && households.stream()
+            .noneMatch(
+                id -> !id.equals(household) && IdShape.stem(id).equals(IdShape.stem(household)));
   }
 
   /// The user who names a list's one column says that its first line is no header, and with
