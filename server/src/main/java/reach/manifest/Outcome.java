@@ -18,6 +18,7 @@ import reach.manifest.ManifestReader.ActiveSpec;
 /// @param signs what a [Command.ReadFeed] found
 /// @param unusedThrough see [ManifestReader.Head]
 /// @param describedAt likewise
+/// @param thirdLevelAfter likewise
 /// @param view present when the sender's is older
 public record Outcome(
     @Nullable Reason refused,
@@ -32,9 +33,15 @@ public record Outcome(
     List<ActiveSpec> specs,
     long unusedThrough,
     long describedAt,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long thirdLevelAfter,
     @Nullable View view) {
   public ManifestReader.Head head() {
     return new ManifestReader.Head(
-        progress.snapshot(), progress.horizon(), specs, unusedThrough, describedAt);
+        progress.snapshot(),
+        progress.horizon(),
+        specs,
+        unusedThrough,
+        describedAt,
+        thirdLevelAfter);
   }
 }

@@ -60,11 +60,6 @@ final class WordSearch {
         + matches.found().getSizeInBytes();
   }
 
-  /// Only a snapshot's level tells that every replica can normalize, and always will.
-  private static boolean normalizes(ManifestReader.Head head, long snapshot) {
-    return head.specAt(snapshot).level() != null;
-  }
-
   /// One query's searches, at one snapshot.
   final class At implements WordMatches.Finder {
     private final long snapshot;
@@ -80,14 +75,14 @@ final class WordSearch {
       this.limit = limit;
       this.deadline = deadline;
       describedAt = head.describedAt();
-      normalized = normalizes(head, snapshot);
+      normalized = head.isOfThirdLevel(snapshot);
     }
 
     /// Whether what it found is also right for a later state of the log.
     boolean holdsAt(ManifestReader.Head later) {
       return !used
           || (later.describedAt() == describedAt
-              && normalizes(later, later.snapshot()) == normalized);
+              && later.isOfThirdLevel(later.snapshot()) == normalized);
     }
 
     @Override

@@ -7,23 +7,16 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import reach.base.Deadline;
-import reach.manifest.ManifestReader.ActiveSpec;
 import reach.manifest.ManifestReader.Head;
 import reach.names.FixedNames;
 import reach.plan.WorkLimit;
-import reach.sketch.SketchSpec;
-import reach.wire.FormatLevel;
 
 class WordSearchTest {
   private static final List<String> WORDS = List.of("ros\u00e9");
 
   @Test
   void anUpgradeChangesWhatWordsFindOnlyInLaterSnapshots() {
-    var specs =
-        List.of(
-            new ActiveSpec(1, 0, SketchSpec.DEFAULT),
-            new ActiveSpec(2, 5, SketchSpec.DEFAULT).madeAt(FormatLevel.THIRD));
-    var head = new Head(5, 0, specs);
+    var head = new Head(5, 0, List.of(), 0, 0, /* thirdLevelAfter= */ 4L);
     try (var cluster = new GrowingCluster(1, 0)) {
       var search =
           new WordSearch(

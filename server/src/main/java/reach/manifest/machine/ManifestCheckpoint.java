@@ -55,6 +55,7 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<FeedSigns.Feed> feeds,
       DigestTable.@Nullable Stored digests,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long describedAt,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long thirdLevelAfter,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Expiry expiry,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable SortedMap<Long, String> loadPrefixes,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer pinSeconds,

@@ -126,6 +126,7 @@ public final class ManifestMachine implements StateMachine {
   private long epoch;
   private long unusedThrough;
   private long describedAt;
+  private @Nullable Long thirdLevelAfter;
   private Expiry expiry = Expiry.NONE;
   private @Nullable Integer pinSeconds;
 
@@ -319,6 +320,7 @@ public final class ManifestMachine implements StateMachine {
             timeline.specs(),
             unusedThrough,
             describedAt,
+            thirdLevelAfter,
             newer));
   }
 
@@ -443,7 +445,7 @@ public final class ManifestMachine implements StateMachine {
         return Result.of(requests.erasures().purgedThrough());
       }
       case Command.ActivateSpec(int number, SketchSpec spec) -> {
-        return Result.of(activate(number, spec, layout.view().level(), strict));
+        return Result.of(activate(number, spec, strict));
       }
       case Command.Tick(long from, long to, int configured) -> {
         if (from == timeline.timeMillis() && to > from) {
@@ -544,7 +546,7 @@ public final class ManifestMachine implements StateMachine {
         if (history == null) {
           found(id, spec);
           change(ViewChanges.atLeastAt(layout.view(), Objects.requireNonNullElse(level, 0)));
-          timeline = timeline.madeAt(layout.view().level());
+          thirdLevelAfter = layout.view().level() >= FormatLevel.THIRD ? 0L : null;
           if (canConvertDigests()) {
             requests.digests().convertFromTheStart();
           }
@@ -675,22 +677,22 @@ public final class ManifestMachine implements StateMachine {
     return founded;
   }
 
-  /// From the third level on, the snapshots of a new level get a spec of their own.
+  /// The third level begins with a snapshot under the same spec, so that its answers apply at once
+  /// and solvers notice it in the stream. An empty cluster stays at snapshot 0.
   private void raiseLevel(int level, boolean strict) {
     View raised = ViewChanges.raiseLevel(layout, level, levels);
-    if (level >= FormatLevel.THIRD && level > layout.view().level()) {
-      Restore restore = raised.restore();
-      if (isEmpty() || (restore != null && !restore.whole())) {
-        timeline = timeline.madeAt(level);
-      } else {
-        var _ = activate(newestSpec().number() + 1, newestSpec().spec(), level, strict);
+    if (level >= FormatLevel.THIRD && thirdLevelAfter == null) {
+      long last = log.snapshot();
+      if (last > 0) {
+        var _ = activate(newestSpec().number() + 1, newestSpec().spec(), strict);
       }
+      thirdLevelAfter = last;
     }
     change(raised);
   }
 
   /// The spec begins with an empty snapshot. Solvers rely on that to notice it in the stream.
-  private long activate(int number, SketchSpec spec, int level, boolean strict) {
+  private long activate(int number, SketchSpec spec, boolean strict) {
     for (ActiveSpec active : timeline.specs()) {
       if (active.number() == number && active.spec().equals(spec)) {
         return active.sinceSnapshot();
@@ -700,7 +702,7 @@ public final class ManifestMachine implements StateMachine {
       throw new Refusal(Reason.STALE, "another rollout took spec number " + number);
     }
     skipIfFirst(strict);
-    var next = new ActiveSpec(number, log.snapshot() + 1, spec).madeAt(level);
+    var next = new ActiveSpec(number, log.snapshot() + 1, spec);
     timeline = isRaised() ? timeline.withKeepingPins(next) : timeline.with(next, strict);
     return log.appendEmpty(strict ? era : 0);
   }
@@ -727,8 +729,7 @@ public final class ManifestMachine implements StateMachine {
     expiry = expiry.under(List.of());
     // The backup's cluster may have used them.
     unusedThrough = 0;
-    var restored = new ActiveSpec(begin.specNumber(), origin, begin.spec());
-    timeline = timeline.from(origin, restored.madeAt(layout.view().level()));
+    timeline = timeline.from(origin, new ActiveSpec(begin.specNumber(), origin, begin.spec()));
     change(layout.view().withRestore(restore));
     skip(envelope.strict(), era);
   }
@@ -893,6 +894,7 @@ public final class ManifestMachine implements StateMachine {
             feeds.stored(),
             requests.digests().stored(),
             describedAt == 0 ? null : describedAt,
+            thirdLevelAfter,
             expiry.equals(Expiry.NONE) ? null : expiry,
             requests.loads().prefixes(),
             pinSeconds,
@@ -928,6 +930,7 @@ public final class ManifestMachine implements StateMachine {
     unusedThrough = Objects.requireNonNullElse(saved.fields().unusedThrough(), 0L);
     expiry = Objects.requireNonNullElse(saved.fields().expiry(), Expiry.NONE);
     describedAt = Objects.requireNonNullElse(saved.fields().describedAt(), 0L);
+    thirdLevelAfter = saved.fields().thirdLevelAfter();
     List<Long> backups = Objects.requireNonNullElse(saved.fields().backedUp(), List.of());
     backedUp = isRaised() ? new LinkedHashSet<>(backups) : new TreeSet<>(backups);
     settingsAlone = Objects.requireNonNullElse(saved.fields().settingsAlone(), 0L);

@@ -63,12 +63,6 @@ record Timeline(
     return new Timeline(timeMillis, horizon, marks, replaced);
   }
 
-  /// For a cluster that has answered nothing about its segments at a lower level.
-  Timeline madeAt(int level) {
-    var marked = specs.stream().map(spec -> spec.madeAt(level)).toList();
-    return new Timeline(timeMillis, horizon, marks, marked, pushedOut);
-  }
-
   /// With nothing to pin before a snapshot, which this spec governs.
   Timeline from(long snapshot, ActiveSpec spec) {
     return new Timeline(timeMillis, snapshot, List.of(), List.of(spec));

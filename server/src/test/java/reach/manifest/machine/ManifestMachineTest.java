@@ -71,12 +71,9 @@ class ManifestMachineTest {
     ManifestReader.Head head = apply(new Command.RaiseLevel(FormatLevel.THIRD)).head();
 
     assertThat(head.snapshot()).isEqualTo(before + 1);
-    assertThat(head.specAt(before).level()).isNull();
-    assertThat(head.specAt(before + 1))
-        .isEqualTo(
-            new ManifestReader.ActiveSpec(2, before + 1, SketchSpec.DEFAULT, FormatLevel.THIRD));
-    assertThat(apply(new Command.ActivateSpec(3, SEVEN)).specs().getLast().level())
-        .isEqualTo(FormatLevel.THIRD);
+    assertThat(head.isOfThirdLevel(before)).isFalse();
+    assertThat(head.isOfThirdLevel(before + 1)).isTrue();
+    assertThat(head.specAt(before + 1).spec()).isEqualTo(SketchSpec.DEFAULT);
   }
 
   @Test
@@ -85,7 +82,7 @@ class ManifestMachineTest {
     machine.layout().members().forEach(node -> apply(new Command.Boot(node, null, null)));
     ManifestReader.Head head = apply(new Command.RaiseLevel(FormatLevel.THIRD)).head();
     assertThat(head.snapshot()).isZero();
-    assertThat(head.specAt(0).level()).isEqualTo(FormatLevel.THIRD);
+    assertThat(head.isOfThirdLevel(1)).isTrue();
   }
 
   @Test
