@@ -12,6 +12,6 @@
 
 **Cost.** On nearly full disks the shards read a block's days twice or more. A sweep that waits goes over the later segments again every five minutes, or once the room has grown by an eighth.
 
-**What is left.** One segment is never split. If its due pairs alone do not fit, they count until there is room. Pairs that need their first day count as changes too, and are dated late if they wait.
+**What was left.** One segment was never split, [until later](giant-segment-never-expires.md). Pairs that need their first day count as changes too, and are dated late if they wait.
 
 **Tests.** `ExpiryTest.aSweepNeedsRoomOnlyForWhatIsDue`, `aSweepPassesWhatDoesNotFitEachDayAndComesBackToIt` and `DuePairsTest`.

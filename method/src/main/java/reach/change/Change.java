@@ -2,6 +2,7 @@ package reach.change;
 
 import static reach.base.Checks.require;
 
+import reach.sketch.Arc;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -114,9 +115,24 @@ public sealed interface Change {
   ///
   /// @param recovers whether a pair with no day first gets the latest that any change has named for
   ///   it. Release 0.7.0 hid reverted pairs' days, and its sweeps, which logs replay, do not.
-  record Expire(int today, int days, RoaringBitmap segments, boolean recovers) implements Change {
+  /// @param arc the households that it touches, which do not pass the circle's end. It is all of
+  ///   them below format level 9.
+  record Expire(int today, int days, RoaringBitmap segments, boolean recovers, Arc arc)
+      implements Change {
+    public Expire {
+      require(arc.start() + arc.length() <= Arc.CIRCLE, "a sweep's arc passes the circle's end");
+    }
+
+    public Expire(int today, int days, RoaringBitmap segments, boolean recovers) {
+      this(today, days, segments, recovers, Arc.ALL);
+    }
+
     public Expire(int today, int days, RoaringBitmap segments) {
       this(today, days, segments, /* recovers= */ true);
+    }
+
+    public Expire within(Arc part) {
+      return new Expire(today, days, segments, /* recovers= */ true, part);
     }
   }
 

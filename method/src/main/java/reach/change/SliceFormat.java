@@ -2,6 +2,7 @@ package reach.change;
 
 import static reach.base.Checks.require;
 
+import reach.sketch.Arc;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
@@ -36,6 +37,7 @@ import reach.wire.WireWriter;
 ///    12  Redate   day, segments as in 8
 ///    13  Expire   today, days, segments as in 8
 ///    14  Expire   the same, for one that recovers days. It is written from format level 8 on.
+///    15  Expire   an [Arc], and then the fields of 14. It is written from format level 9 on.
 ///
 /// Release 0.3.0 wrote version 1, which only adds. After the version it has, until the end,
 ///
@@ -61,6 +63,7 @@ public final class SliceFormat {
   private static final int REDATE = 12;
   private static final int EXPIRE = 13;
   private static final int RECOVERING_EXPIRE = 14;
+  private static final int EXPIRE_IN_ARC = 15;
 
   private SliceFormat() {}
 
@@ -131,8 +134,13 @@ public final class SliceFormat {
         out.writeVarint(day);
         out.writeBytes(bytesOf(segments));
       }
-      case Change.Expire(int today, int days, RoaringBitmap segments, boolean recovers) -> {
-        out.writeVarint(recovers ? RECOVERING_EXPIRE : EXPIRE);
+      case Change.Expire(int today, int days, RoaringBitmap segments, boolean recovers, Arc arc) -> {
+        if (arc.isWhole()) {
+          out.writeVarint(recovers ? RECOVERING_EXPIRE : EXPIRE);
+        } else {
+          out.writeVarint(EXPIRE_IN_ARC);
+          arc.write(out);
+        }
         out.writeVarint(today);
         out.writeVarint(days);
         out.writeBytes(bytesOf(segments));
@@ -231,12 +239,15 @@ public final class SliceFormat {
       case DATED_COMMIT ->
           new Change.Commit(in.readVarint(), (int) in.readVarint(), bitmapOf(in.readBytes()));
       case REDATE -> new Change.Redate((int) in.readVarint(), bitmapOf(in.readBytes()));
-      case EXPIRE, RECOVERING_EXPIRE ->
-          new Change.Expire(
-              (int) in.readVarint(),
-              (int) in.readVarint(),
-              bitmapOf(in.readBytes()),
-              kind == RECOVERING_EXPIRE);
+      case EXPIRE, RECOVERING_EXPIRE, EXPIRE_IN_ARC -> {
+        Arc arc = kind == EXPIRE_IN_ARC ? Arc.read(in) : Arc.ALL;
+        yield new Change.Expire(
+            (int) in.readVarint(),
+            (int) in.readVarint(),
+            bitmapOf(in.readBytes()),
+            kind != EXPIRE,
+            arc);
+      }
       case ERASE -> new Change.Erase(Households.read(in));
       case DECLARE -> new Change.Declare(in.readVarint(), in.readInts());
       case COMMIT -> new Change.Commit(in.readVarint());

@@ -12,6 +12,9 @@ public record Arc(long start, long length) {
   /// The number of positions.
   public static final long CIRCLE = 1L << 62;
 
+  /// The whole circle, from its first position.
+  public static final Arc ALL = new Arc(0, CIRCLE);
+
   public Arc {
     require(start >= 0 && start < CIRCLE, "an arc must start on the circle");
     require(length >= 0 && length <= CIRCLE, "an arc must fit on the circle");

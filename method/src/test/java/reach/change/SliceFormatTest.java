@@ -3,6 +3,7 @@ package reach.change;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import reach.sketch.Arc;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -87,6 +88,18 @@ class SliceFormatTest {
                 + ("0d" + day + "1e" + bitmap)
                 + ("0e" + day + "1e" + bitmap));
     assertThat(SliceFormat.write(SliceFormat.read(slice).toArray(Change[]::new))).isEqualTo(slice);
+  }
+
+  @Test
+  void aSweepOfAnArcKeepsItsBytes() {
+    var sweep = new Change.Expire(20_000, 30, RoaringBitmap.bitmapOf(3)).within(new Arc(5, 6));
+    String arc = "0500000000000000" + "0600000000000000";
+
+    byte[] slice = SliceFormat.write(sweep);
+
+    assertThat(HexFormat.of().formatHex(slice))
+        .isEqualTo("020f" + arc + "a09c011e" + "123a3000000100000000000000100000000300");
+    assertThat(SliceFormat.read(slice)).containsExactly(sweep);
   }
 
   @Test

@@ -1,8 +1,14 @@
 package reach.expiry;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
 
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.sketch.Arc;
+import reach.wire.FormatLevel;
+import java.util.function.ToLongFunction;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.Collections;
@@ -32,6 +38,10 @@ import reach.runtime.Timing;
 import reach.solver.Queries;
 
 /// Does the catalog's [sweeps][Expiry.Sweep], a small block at a time and each rule in turn.
+///
+/// A sweep first passes the segments whose due pairs do not fit the shards' disks, so that they hold
+/// up no other. It then goes back, and takes them in parts. When not even a part fits, it passes
+/// them again, and waits for room.
 ///
 /// Every gateway has one. The first in the ring works, and each other joins in once nothing has
 /// moved for a while. Of two that make the same step the catalog takes one, and the other stands
@@ -85,6 +95,8 @@ public final class Sweeper implements Loop.Step {
   /// By prefix, how many segments the next block of a sweep is likely to take.
   private final Map<String, Integer> strides = new HashMap<>();
 
+  private final Map<String, SegmentSplitter> splitters = new HashMap<>();
+
   /// How many pairs were under rules when this gateway began to sweep, or 0 while it does not.
   private long coveredPairs;
 
@@ -112,7 +124,8 @@ public final class Sweeper implements Loop.Step {
       Dictionary dictionary,
       Queries queries,
       Shards shards,
-      Log log) {
+      Log log,
+      DiskRoom room) {
     this.host = host;
     this.manifest = manifest;
     this.expiry = expiry;
@@ -120,7 +133,7 @@ public final class Sweeper implements Loop.Step {
     this.queries = queries;
     this.shards = shards;
     this.log = log;
-    room = new DiskRoom(manifest, host.config().sharding().groups());
+    this.room = room;
     standbyEnd = host.scheduler().after(Duration.ZERO);
     Gauge.builder("reach.expiry.lag.seconds", this::lagSeconds)
         .description("How long pairs that are due to expire have waited")
@@ -162,6 +175,7 @@ public final class Sweeper implements Loop.Step {
     Optional<Expiry.Sweep> sweep = nextSweep(state);
     if (sweep.isEmpty() || !(madeLastStep || standbyEnd.passed())) {
       strides.clear();
+      splitters.clear();
       coveredPairs = 0;
       return IDLE_PERIOD;
     }
@@ -207,13 +221,13 @@ public final class Sweeper implements Loop.Step {
     dictionary.sync(deadline);
     var coverage = new Coverage(state.rules(), dictionary.names());
     int days = coverage.daysOf(sweep.prefix());
-    SweepBlock block = nextBlock(sweep, coverage, deadline);
-    if (!block.fits(room)) {
-      var question = new Question.Due(block.segments().toArray(), state.today() - days);
-      block = block.cutTo(room, shards.due(question, deadline));
-    }
-    var expire = date.expire(days, block.segments());
-    var swept = new ChangeRequest.Swept(sweep, block.next(), block.waiting());
+    SweepBlock block =
+        fitting(nextBlock(sweep, coverage, deadline), sweep, state.today() - days, deadline);
+    var expire = date.expire(days, block.segments()).within(block.arc());
+    boolean splitsNext =
+        partPairs() > 0 && (sweep.position() != null || block.next() == Expiry.Sweep.END);
+    Long position = splitsNext || block.nextPosition() > 0 ? block.nextPosition() : null;
+    var swept = new ChangeRequest.Swept(sweep, block.next(), block.waiting(), position);
     Saved _ =
         room.reserve(
             block.changedSegments(),
@@ -225,6 +239,40 @@ public final class Sweeper implements Loop.Step {
                     new ChangeRequest(null, swept).on(state.datedTerms()),
                     deadline));
     return block;
+  }
+
+  /// As much of a block as the disks have room for.
+  ///
+  /// @param lastDay the latest whose pairs are due
+  private SweepBlock fitting(SweepBlock whole, Expiry.Sweep sweep, int lastDay, Deadline deadline) {
+    if (!room.isKnown()) {
+      throw new Refusal(Reason.UNAVAILABLE, "the shard nodes have not told their disks' room yet");
+    }
+    if (whole.fits(room)) {
+      return whole;
+    }
+    long partPairs = partPairs();
+    boolean splits = sweep.position() != null && partPairs > 0;
+    int first = whole.segments().first();
+    // The segment that it was in may have been emptied, or have passed to another rule.
+    long from = splits && first == sweep.next() ? requireNonNull(sweep.position()) : 0;
+    if (from == 0) {
+      Tally due = shards.due(new Question.Due(whole.segments().toArray(), lastDay), deadline);
+      SweepBlock cut = whole.cutTo(room, due, splits);
+      if (cut.next() != first) {
+        return cut;
+      }
+    }
+    ToLongFunction<Arc> due =
+        arc -> shards.due(new Question.Due(new int[] {first}, lastDay, arc), deadline).total();
+    return splitters
+        .computeIfAbsent(sweep.prefix(), _ -> new SegmentSplitter())
+        .partOf(first, from, partPairs, due);
+  }
+
+  /// The most pairs that a part of a segment may change, or 0 if none can be split.
+  private long partPairs() {
+    return FormatLevel.current() >= FormatLevel.THIRD ? SweepBlock.smallPairs(room) : 0;
   }
 
   private SweepBlock nextBlock(Expiry.Sweep sweep, Coverage coverage, Deadline deadline) {
@@ -246,7 +294,7 @@ public final class Sweeper implements Loop.Step {
     int next =
         taken.getCardinality() == left.getCardinality() ? Expiry.Sweep.END : taken.last() + 1;
     return new SweepBlock(
-        total.present(), total.present().getCardinality(), total.pairs(), next, null);
+        total.present(), Arc.ALL, total.present().getCardinality(), total.pairs(), next, null);
   }
 
   /// A node with many replicas reads no more in all than one with a single replica.

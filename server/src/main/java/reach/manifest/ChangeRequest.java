@@ -172,13 +172,13 @@ public record ChangeRequest(
   /// Takes a sweep on to a later segment, or to its end.
   ///
   /// @param waiting the first segment that this step passed, as the disks had no room for it
+  /// @param position the sweep's from now on
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Swept(
-      Expiry.Sweep sweep,
-      int next,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer waiting)
+      Expiry.Sweep sweep, int next, @Nullable Integer waiting, @Nullable Long position)
       implements Effect {
     public Swept(Expiry.Sweep sweep, int next) {
-      this(sweep, next, null);
+      this(sweep, next, null, null);
     }
   }
 

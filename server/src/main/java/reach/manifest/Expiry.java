@@ -2,6 +2,7 @@ package reach.manifest;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Objects;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -47,18 +48,26 @@ public record Expiry(
   /// @param next the first segment that it has not reached
   /// @param dueMillis the catalog's time when it became due
   /// @param waiting the first segment that the shards' disks had no room for. The sweep goes back
-  ///   to it instead of ending. Room is judged only from the second format level on.
+  ///   to it instead of ending.
+  /// @param position present once it has gone back, while the disks have room for a part of a
+  ///   segment. The households of `next` below this position are done. From format level 9 on.
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Sweep(
       String prefix,
       int day,
       int next,
       long dueMillis,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer waiting) {
+      @Nullable Integer waiting,
+      @Nullable Long position) {
     /// In place of a segment: past them all.
     public static final int END = Integer.MAX_VALUE;
 
     public Sweep(String prefix, int day, int next, long dueMillis) {
       this(prefix, day, next, dueMillis, null);
+    }
+
+    public Sweep(String prefix, int day, int next, long dueMillis, @Nullable Integer waiting) {
+      this(prefix, day, next, dueMillis, waiting, null);
     }
 
     private @Nullable Integer waitingAfter(ChangeRequest.Swept step) {
@@ -105,6 +114,9 @@ public record Expiry(
       hash.putString(each.prefix).putInt(each.day).putInt(each.next).putLong(each.dueMillis);
       if (each.waiting != null) {
         hash.putInt(each.waiting);
+      }
+      if (each.position != null) {
+        hash.putLong(each.position);
       }
     }
     if (drift != null) {
@@ -212,13 +224,14 @@ public record Expiry(
   private Expiry advanced(ChangeRequest.Swept swept) {
     Sweep old = swept.sweep();
     Integer waiting = old.waitingAfter(swept);
+    Long position = swept.position();
     Stream<Sweep> rest;
     if (swept.next() != Sweep.END) {
-      rest = Stream.of(new Sweep(old.prefix, old.day, swept.next(), old.dueMillis, waiting));
+      rest = Stream.of(new Sweep(old.prefix, old.day, swept.next(), old.dueMillis, waiting, position));
     } else if (old.day != today) {
       rest = Stream.of(new Sweep(old.prefix, today, 0, old.dueMillis));
     } else if (waiting != null) {
-      rest = Stream.of(new Sweep(old.prefix, today, waiting, old.dueMillis, waiting));
+      rest = Stream.of(new Sweep(old.prefix, today, waiting, old.dueMillis, waiting, position));
     } else {
       rest = Stream.of();
     }
@@ -227,13 +240,13 @@ public record Expiry(
 
   /// Whether a sweep has done all of today's work that the disks had room for.
   public boolean onlyWaits(Sweep sweep) {
-    return sweep.day == today && sweep.waiting != null && sweep.waiting == sweep.next;
+    return sweep.day == today && sweep.position == null && Objects.equals(sweep.waiting, sweep.next);
   }
 
   /// For the cluster's status.
   public List<String> warnings() {
     List<String> prefixes =
-        sweeps.stream().filter(sweep -> sweep.waiting != null).map(Sweep::prefix).sorted().toList();
+        sweeps.stream().filter(sweep -> sweep.waiting != null || sweep.position != null).map(Sweep::prefix).sorted().toList();
     return prefixes.isEmpty()
         ? List.of()
         : List.of(

@@ -257,6 +257,7 @@ class DateJumpTest extends WithStores {
 
   private void found(int level) {
     FormatLevel.learn(level);
+    leave(Long.MAX_VALUE);
     apply(new Command.Found("first", SketchSpec.DEFAULT, level));
     var status =
         new ClusterStatus(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
+import org.junit.jupiter.api.BeforeEach;
+import reach.wire.FormatLevel;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -19,7 +21,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Deadline;
 import reach.base.Json;
 import reach.change.Days;
@@ -31,6 +32,11 @@ import tools.jackson.databind.JsonNode;
 
 /// What the gateway and the sweeper write, as a plain store applies it.
 class ExpiryTest extends WithStores {
+  @BeforeEach
+  void reportAmpleRoom() {
+    leave(Long.MAX_VALUE);
+  }
+
   @Test
   void aPairCountsForItsDaysItsOwnIncluded() {
     upload("", "web/a,old");
@@ -274,10 +280,9 @@ class ExpiryTest extends WithStores {
     assertThat(read().warnings()).isEmpty();
   }
 
-  /// A segment is never split, and its removals are kept for pins.
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aSegmentExpiresThoughItsDuePairsDoNotFitTheDisksAtOnce() {
+    FormatLevel.learn(FormatLevel.THIRD);
     setRule("web/", 1);
     upload("", "web/all,old");
     server.segmentSize = 1_000;
@@ -424,7 +429,7 @@ class ExpiryTest extends WithStores {
       json(server.post("/v1/expiry/date", "{\"date\":\"%s\"}".formatted(server.today)), 200);
     }
     do {
-      server.sweeper.run();
+      server.sweep();
     } while (!read().sweeps().stream().allMatch(read()::onlyWaits));
     return pairs();
   }

@@ -39,6 +39,7 @@ class RevertModelTest extends WithStores {
   @ValueSource(longs = {1, 2})
   void everySnapshotHasTheModelsPairsAndDaysAlsoOnALateReplica(long seed) throws IOException {
     random = new Random(seed);
+    leave(Long.MAX_VALUE);
     for (int step = 0; step < 300; step++) {
       switch (random.nextInt(12)) {
         case 0, 1, 2 -> revert();

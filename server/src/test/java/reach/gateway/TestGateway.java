@@ -3,6 +3,8 @@ package reach.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Supplier;
+import reach.manifest.client.DiskRoom;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -125,7 +127,11 @@ final class TestGateway implements AutoCloseable, Queries {
   volatile int ownClockAheadDays;
 
   /// It makes a step only when a test runs it.
-  final Sweeper sweeper;
+  Sweeper sweeper;
+
+  private final Supplier<Sweeper> startSweeper;
+  private final AtomicLong restedNanos = new AtomicLong();
+  volatile Sweeper.Shards dueCounts = (question, _) -> due(question);
 
   volatile Runnable beforeErased = () -> {};
   volatile LongFunction<Set<Household>> knownAt = _ -> Set.of();
@@ -208,15 +214,17 @@ final class TestGateway implements AutoCloseable, Queries {
             host.scheduler(),
             () -> today.plusDays(ownClockAheadDays).atTime(12, 0).toInstant(ZoneOffset.UTC),
             _ -> new DateVote.Reading(Days.of(today), Long.MAX_VALUE));
-    sweeper =
-        new Sweeper(
+    startSweeper =
+        () -> new Sweeper(
             host,
             manifest,
             expiry,
             dictionary,
             this,
-            (question, _) -> due(question),
-            (parts, request, deadline) -> append(parts, request, () -> false, deadline));
+            (question, deadline) -> dueCounts.due(question, deadline),
+            (parts, request, deadline) -> append(parts, request, () -> false, deadline),
+            new DiskRoom(manifest, config.sharding().groups(), restedNanos::get));
+    sweeper = startSweeper.get();
     backend =
         new Backend(
             this,
@@ -247,6 +255,16 @@ final class TestGateway implements AutoCloseable, Queries {
   void switchGateway() throws IOException {
     gateway.close();
     gateway = start.get();
+  }
+
+  /// Later steps are made by a sweeper that knows nothing of the earlier ones.
+  void switchSweeper() {
+    sweeper = startSweeper.get();
+  }
+
+  /// Runs the sweeper once, and lets its rest pass for the disks' room.
+  void sweep() {
+    restedNanos.addAndGet(sweeper.run().toNanos());
   }
 
   /// One that runs beside the first, until the caller closes it.
@@ -419,7 +437,7 @@ final class TestGateway implements AutoCloseable, Queries {
   private Tally due(Question.Due question) {
     var tally = new Tally.Builder();
     for (int segment : question.segments()) {
-      tally.add(segment, (int) dueIn.applyAsLong(dictionary.names().name(segment)));
+      tally.add(segment, (int) (question.arc().rate() * dueIn.applyAsLong(dictionary.names().name(segment))));
     }
     return tally.build();
   }

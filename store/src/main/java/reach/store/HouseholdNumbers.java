@@ -1,5 +1,7 @@
 package reach.store;
 
+import reach.sketch.Arc;
+
 /// The layout of a store's own household numbers: a *bucket*, which is the top bits of the
 /// household's position, and then an *ordinal*, which is the lowest that was free in that bucket.
 /// So a range of positions is a range of numbers, but for the two buckets at its ends.
@@ -26,6 +28,11 @@ public final class HouseholdNumbers {
 
   public static int bucketAt(long position) {
     return (int) (position >>> POSITION_SHIFT);
+  }
+
+  /// The bucket after the last that an arc reaches, if that ends by the circle's end.
+  public static int endBucketOf(Arc arc) {
+    return bucketAt(arc.start() + Math.max(0, arc.length() - 1)) + 1;
   }
 
   /// The lowest position in a bucket.

@@ -1,5 +1,6 @@
 package reach.store;
 
+import reach.sketch.Arc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,10 +100,12 @@ public final class MemoryStore implements Store {
           IntStream.of(segments).forEach(load(load).declared::add);
       case Change.Redate(int day, RoaringBitmap segments) ->
           liveIn(segments).forEach(pair -> days.put(pair, day));
-      case Change.Expire(int today, int lifetime, RoaringBitmap segments, _) -> {
+      case Change.Expire(int today, int lifetime, RoaringBitmap segments, _, Arc arc) -> {
         for (Pair pair : liveIn(segments)) {
-          date(pair, dayOf(pair) == Days.NONE ? today : Days.NONE);
-          set(pair, dayOf(pair) + lifetime > today);
+          if (arc.holds(pair.household.position())) {
+            date(pair, dayOf(pair) == Days.NONE ? today : Days.NONE);
+            set(pair, dayOf(pair) + lifetime > today);
+          }
         }
       }
       case Change.Commit(long load, int day, RoaringBitmap expiring) -> {

@@ -1,5 +1,6 @@
 package reach.manifest.client;
 
+import reach.base.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,10 +31,16 @@ public final class DiskRoom {
 
   private final ManifestClient manifest;
   private final int groups;
+  private final Clock clock;
   private final Deque<Taken> lately = new ArrayDeque<>();
   private long takenBytes;
 
   public DiskRoom(ManifestClient manifest, int groups) {
+    this(manifest, groups, Clock.SYSTEM);
+  }
+
+  public DiskRoom(ManifestClient manifest, int groups, Clock clock) {
+    this.clock = clock;
     this.manifest = manifest;
     this.groups = groups;
   }
@@ -53,6 +60,12 @@ public final class DiskRoom {
     }
   }
 
+  /// Other methods take unknown room for ample. That is how it is just after a node, or the catalog's
+  /// leader, has started.
+  public boolean isKnown() {
+    return manifest.room().map(Bulletin.Room::replicaBytes).isPresent();
+  }
+
   /// Whether a change fits beside those that were [taken][#take] lately.
   public synchronized boolean has(long segments, long pairs) {
     while (!lately.isEmpty() && lately.element().reported.passed()) {
@@ -63,7 +76,7 @@ public final class DiskRoom {
 
   /// Notes a change that has been saved, or is about to be.
   public synchronized void take(long segments, long pairs) {
-    lately.add(new Taken(replicaBytes(segments, pairs), Deadline.after(UNREPORTED)));
+    lately.add(new Taken(replicaBytes(segments, pairs), Deadline.after(clock, UNREPORTED)));
     takenBytes += lately.getLast().replicaBytes;
   }
 

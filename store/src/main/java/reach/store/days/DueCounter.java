@@ -1,5 +1,6 @@
 package reach.store.days;
 
+import java.util.function.IntPredicate;
 import reach.change.Days;
 import reach.question.Tally;
 
@@ -8,13 +9,16 @@ public final class DueCounter implements DaySink {
   private static final int PAIRS_A_STRETCH = 1 << 16;
 
   private final int lastDay;
+  private final IntPredicate households;
   private final Runnable checkpoint;
   private final Tally.Builder tally = new Tally.Builder();
   private long read;
   private int current;
   private int due;
 
-  public DueCounter(int lastDay, Runnable checkpoint) {
+  /// @param households by number, those whose pairs are counted
+  public DueCounter(int lastDay, IntPredicate households, Runnable checkpoint) {
+    this.households = households;
     this.lastDay = lastDay;
     this.checkpoint = checkpoint;
   }
@@ -26,7 +30,7 @@ public final class DueCounter implements DaySink {
       current = segment;
       due = 0;
     }
-    if (day == Days.NONE || day <= lastDay) {
+    if ((day == Days.NONE || day <= lastDay) && households.test(household)) {
       due++;
     }
     if (++read % PAIRS_A_STRETCH == 0) {

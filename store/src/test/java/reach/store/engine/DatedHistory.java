@@ -3,6 +3,7 @@ package reach.store.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.store.HouseholdNumbers.BUCKETS;
 
+import reach.sketch.Arc;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,6 +40,8 @@ public final class DatedHistory {
   /// The days of each segment's rule, or 0.
   private final int[] rules;
 
+  private final boolean sweepsInParts;
+
   private final MemoryStore model = new MemoryStore();
   private final List<byte[]> slices = new ArrayList<>();
   private final List<Map<Pair, Integer>> states = new ArrayList<>(List.of(Map.of()));
@@ -46,17 +49,24 @@ public final class DatedHistory {
   private long load = 1;
 
   public DatedHistory(long seed, int households, int segments, int batchRows, int days) {
-    this(seed, households, segments, batchRows, days, false);
+    this(seed, households, segments, batchRows, days, false, false);
+  }
+
+  /// One whose sweeps take random arcs of the households.
+  static DatedHistory sweptInParts(
+      long seed, int households, int segments, int batchRows, int days) {
+    return new DatedHistory(seed, households, segments, batchRows, days, false, true);
   }
 
   /// One that also has reverts and abandoned loads.
   public static DatedHistory withReverts(
       long seed, int households, int segments, int batchRows, int days) {
-    return new DatedHistory(seed, households, segments, batchRows, days, true);
+    return new DatedHistory(seed, households, segments, batchRows, days, true, false);
   }
 
   private DatedHistory(
-      long seed, int households, int segments, int batchRows, int days, boolean reverts) {
+      long seed, int households, int segments, int batchRows, int days, boolean reverts, boolean sweepsInParts) {
+    this.sweepsInParts = sweepsInParts;
     random = new Random(seed * 7919);
     this.households = households;
     this.batchRows = batchRows;
@@ -128,7 +138,13 @@ public final class DatedHistory {
   }
 
   private Change expire(int segment) {
-    return new Change.Expire(today, rules[segment], RoaringBitmap.bitmapOf(segment));
+    var whole = new Change.Expire(today, rules[segment], RoaringBitmap.bitmapOf(segment));
+    if (!sweepsInParts) {
+      return whole;
+    }
+    // An arc that ends at a household cuts that one's bucket.
+    long[] ends = {household().position() + random.nextInt(2), random.nextLong(Arc.CIRCLE)};
+    return whole.within(new Arc(Math.min(ends[0], ends[1]), Math.abs(ends[0] - ends[1])));
   }
 
   private Stream<Change> batch(boolean expiring) {

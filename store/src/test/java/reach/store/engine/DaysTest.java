@@ -50,6 +50,12 @@ class DaysTest {
     follow(new DatedHistory(seed, 30, 6, 40, 120), limits, seed);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aSweepOfAnArcTouchesExactlyItsHouseholds(long seed) throws IOException {
+    follow(DatedHistory.sweptInParts(seed, 30, 6, 40, 60), new Limits(16, 100, 100, 300, 6), seed);
+  }
+
   @Test
   void daysSurviveTheSplittingOfTheirTree() throws IOException {
     var limits = new Limits(3_000, 2_000, 100, 300, 6);
@@ -84,7 +90,15 @@ class DaysTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aCrashChangesNoDay(long seed) throws IOException {
-    var history = new DatedHistory(seed, 10, 3, 16, 8);
+    crashWhileFollowing(new DatedHistory(seed, 10, 3, 16, 8), seed);
+  }
+
+  @Test
+  void aCrashChangesNothingInASweepOfAnArc() throws IOException {
+    crashWhileFollowing(DatedHistory.sweptInParts(1, 10, 3, 16, 8), 1);
+  }
+
+  private void crashWhileFollowing(DatedHistory history, long seed) throws IOException {
     var limits = new Limits(5, 100, 100, 300, 12);
     var random = new Random(seed);
     var disk = new SimulatedDisk(dir.resolve("home"));

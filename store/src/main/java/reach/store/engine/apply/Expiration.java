@@ -1,5 +1,6 @@
 package reach.store.engine.apply;
 
+import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import reach.change.Change;
 import reach.change.Days;
@@ -14,13 +15,17 @@ import reach.store.record.Longs;
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
 record Expiration(long[] removals, DayRecords dated) {
   /// @param pairs ascending, as removals
-  static Expiration of(Change.Expire expire, Longs pairs, DayRecords records) {
+  /// @param inArc tells by a household's number whether the change touches it
+  static Expiration of(Change.Expire expire, Longs pairs, IntPredicate inArc, DayRecords records) {
     var days = new DayLookup(records);
     var removals = new Longs();
     var undated = new Longs();
     var given = new IntArrayList();
     for (int i = 0; i < pairs.size; i++) {
       long key = DayRecords.keyOf(pairs.values[i]);
+      if (!inArc.test(DayRecords.householdOf(key))) {
+        continue;
+      }
       int update = days.updateOf(key);
       int known =
           DayRecords.sets(update) || expire.recovers() ? DayRecords.dayOf(update) : Days.NONE;

@@ -21,7 +21,7 @@ public record MinorRange(int first, int last) {
   }
 
   /// About what share of a list it holds.
-  double share() {
+  public double share() {
     return (last + 1.0 - first) / (Integer.MAX_VALUE + 1.0);
   }
 
