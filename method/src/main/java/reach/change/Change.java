@@ -2,11 +2,11 @@ package reach.change;
 
 import static reach.base.Checks.require;
 
-import reach.sketch.Arc;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
+import reach.sketch.Arc;
 import reach.sketch.Households;
 
 /// One record of a slice. A store applies a snapshot's records in order, and all or none of them.

@@ -2,7 +2,6 @@ package reach.change;
 
 import static reach.base.Checks.require;
 
-import reach.sketch.Arc;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
@@ -14,6 +13,7 @@ import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.sketch.Arc;
 import reach.sketch.Households;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
@@ -134,7 +134,12 @@ public final class SliceFormat {
         out.writeVarint(day);
         out.writeBytes(bytesOf(segments));
       }
-      case Change.Expire(int today, int days, RoaringBitmap segments, boolean recovers, Arc arc) -> {
+      case Change.Expire(
+              int today,
+              int days,
+              RoaringBitmap segments,
+              boolean recovers,
+              Arc arc) -> {
         if (arc.isWhole()) {
           out.writeVarint(recovers ? RECOVERING_EXPIRE : EXPIRE);
         } else {

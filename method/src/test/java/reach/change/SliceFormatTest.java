@@ -3,7 +3,6 @@ package reach.change;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import reach.sketch.Arc;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Refusal;
+import reach.sketch.Arc;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.sketch.Sharding;

@@ -4,11 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
 
-import reach.base.Reason;
-import reach.base.Refusal;
-import reach.sketch.Arc;
-import reach.wire.FormatLevel;
-import java.util.function.ToLongFunction;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.Collections;
@@ -17,9 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.ChangeLimits;
 import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.cluster.Role;
 import reach.log.BlockParts;
 import reach.log.Saved;
@@ -35,13 +33,15 @@ import reach.question.Tally;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.Timing;
+import reach.sketch.Arc;
 import reach.solver.Queries;
+import reach.wire.FormatLevel;
 
 /// Does the catalog's [sweeps][Expiry.Sweep], a small block at a time and each rule in turn.
 ///
-/// A sweep first passes the segments whose due pairs do not fit the shards' disks, so that they hold
-/// up no other. It then goes back, and takes them in parts. When not even a part fits, it passes
-/// them again, and waits for room.
+/// A sweep first passes the segments whose due pairs do not fit the shards' disks, so that they
+/// hold up no other. It then goes back, and takes them in parts. When not even a part fits, it
+/// passes them again, and waits for room.
 ///
 /// Every gateway has one. The first in the ring works, and each other joins in once nothing has
 /// moved for a while. Of two that make the same step the catalog takes one, and the other stands

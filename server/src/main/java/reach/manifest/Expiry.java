@@ -2,12 +2,12 @@ package reach.manifest;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.Objects;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
@@ -227,7 +227,8 @@ public record Expiry(
     Long position = swept.position();
     Stream<Sweep> rest;
     if (swept.next() != Sweep.END) {
-      rest = Stream.of(new Sweep(old.prefix, old.day, swept.next(), old.dueMillis, waiting, position));
+      rest =
+          Stream.of(new Sweep(old.prefix, old.day, swept.next(), old.dueMillis, waiting, position));
     } else if (old.day != today) {
       rest = Stream.of(new Sweep(old.prefix, today, 0, old.dueMillis));
     } else if (waiting != null) {
@@ -240,13 +241,19 @@ public record Expiry(
 
   /// Whether a sweep has done all of today's work that the disks had room for.
   public boolean onlyWaits(Sweep sweep) {
-    return sweep.day == today && sweep.position == null && Objects.equals(sweep.waiting, sweep.next);
+    return sweep.day == today
+        && sweep.position == null
+        && Objects.equals(sweep.waiting, sweep.next);
   }
 
   /// For the cluster's status.
   public List<String> warnings() {
     List<String> prefixes =
-        sweeps.stream().filter(sweep -> sweep.waiting != null || sweep.position != null).map(Sweep::prefix).sorted().toList();
+        sweeps.stream()
+            .filter(sweep -> sweep.waiting != null || sweep.position != null)
+            .map(Sweep::prefix)
+            .sorted()
+            .toList();
     return prefixes.isEmpty()
         ? List.of()
         : List.of(

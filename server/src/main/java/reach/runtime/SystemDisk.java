@@ -23,8 +23,6 @@ public final class SystemDisk implements Disk {
   /// The JDK stages each transfer in a direct buffer of its size, which the thread then keeps.
   private static final int TRANSFER_BYTES = 256 << 10;
 
-  private static final long MAX_RESERVE_BYTES = 2L << 30;
-
   @Override
   public void createFolder(Path folder) throws IOException {
     Files.createDirectories(folder);
@@ -101,7 +99,7 @@ public final class SystemDisk implements Disk {
   @Override
   public long spareBytes(Path folder) {
     var volume = folder.toFile();
-    return volume.getUsableSpace() - Math.min(MAX_RESERVE_BYTES, volume.getTotalSpace() / 10);
+    return volume.getUsableSpace() - Headroom.reserveOf(volume.getTotalSpace());
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import reach.cluster.Role;
 import reach.runtime.Host;
+import reach.store.engine.write.Headroom;
 
 /// The households that a node's replicas keep in its heap.
 ///
@@ -38,8 +39,7 @@ public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer
 
   private static final int LEAST_BYTES_EACH = 30;
 
-  /// A store deletes no change log before it has saved its tables, beside the old ones.
-  static final int TABLE_BYTES_A_HOUSEHOLD = 16;
+  static final int TABLE_BYTES_A_HOUSEHOLD = Headroom.TABLE_BYTES_A_HOUSEHOLD;
 
   /// For replicas that have forgotten none.
   public HeldHouseholds(long limit, Map<Integer, Long> byGroup) {

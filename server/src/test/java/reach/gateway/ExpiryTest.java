@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
-import org.junit.jupiter.api.BeforeEach;
-import reach.wire.FormatLevel;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -18,6 +16,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +27,7 @@ import reach.change.SliceFormat;
 import reach.manifest.Expiry;
 import reach.sketch.Household;
 import reach.store.MemoryStore;
+import reach.wire.FormatLevel;
 import tools.jackson.databind.JsonNode;
 
 /// What the gateway and the sweeper write, as a plain store applies it.

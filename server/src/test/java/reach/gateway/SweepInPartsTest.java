@@ -142,7 +142,10 @@ class SweepInPartsTest extends WithStores {
   void aSweeperThatHasNotHeardOfTheRoomWaitsForIt() throws IOException {
     add("web/a", 1, ids("old", 10));
     server.today = server.today.plusDays(1);
-    server.backend.manifest().hear(new Bulletin("n0", Progress.START, 0, List.of(), false, null, null));
+    server
+        .backend
+        .manifest()
+        .hear(new Bulletin("n0", Progress.START, 0, List.of(), false, null, null));
 
     assertThatThrownBy(server::sweep).hasMessageContaining("room");
     assertThat(sizes()).containsKey("web/a");
@@ -171,7 +174,8 @@ class SweepInPartsTest extends WithStores {
   }
 
   private boolean isInASegment() {
-    return state().sweeps().stream().anyMatch(sweep -> sweep.position() != null && sweep.position() > 0);
+    return state().sweeps().stream()
+        .anyMatch(sweep -> sweep.position() != null && sweep.position() > 0);
   }
 
   private Expiry state() {

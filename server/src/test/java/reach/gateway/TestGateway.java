@@ -3,8 +3,6 @@ package reach.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Supplier;
-import reach.manifest.client.DiskRoom;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -36,6 +34,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -73,6 +72,7 @@ import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.manifest.Outcome;
 import reach.manifest.Verdict;
+import reach.manifest.client.DiskRoom;
 import reach.manifest.client.ManifestClient;
 import reach.manifest.machine.ManifestMachine;
 import reach.names.Dictionary;
@@ -215,15 +215,16 @@ final class TestGateway implements AutoCloseable, Queries {
             () -> today.plusDays(ownClockAheadDays).atTime(12, 0).toInstant(ZoneOffset.UTC),
             _ -> new DateVote.Reading(Days.of(today), Long.MAX_VALUE));
     startSweeper =
-        () -> new Sweeper(
-            host,
-            manifest,
-            expiry,
-            dictionary,
-            this,
-            (question, deadline) -> dueCounts.due(question, deadline),
-            (parts, request, deadline) -> append(parts, request, () -> false, deadline),
-            new DiskRoom(manifest, config.sharding().groups(), restedNanos::get));
+        () ->
+            new Sweeper(
+                host,
+                manifest,
+                expiry,
+                dictionary,
+                this,
+                (question, deadline) -> dueCounts.due(question, deadline),
+                (parts, request, deadline) -> append(parts, request, () -> false, deadline),
+                new DiskRoom(manifest, config.sharding().groups(), restedNanos::get));
     sweeper = startSweeper.get();
     backend =
         new Backend(
@@ -437,7 +438,9 @@ final class TestGateway implements AutoCloseable, Queries {
   private Tally due(Question.Due question) {
     var tally = new Tally.Builder();
     for (int segment : question.segments()) {
-      tally.add(segment, (int) (question.arc().rate() * dueIn.applyAsLong(dictionary.names().name(segment))));
+      tally.add(
+          segment,
+          (int) (question.arc().rate() * dueIn.applyAsLong(dictionary.names().name(segment))));
     }
     return tally.build();
   }

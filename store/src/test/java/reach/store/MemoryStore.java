@@ -1,6 +1,5 @@
 package reach.store;
 
-import reach.sketch.Arc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +22,7 @@ import reach.change.SliceFormat;
 import reach.question.Request;
 import reach.question.Step;
 import reach.question.Tally;
+import reach.sketch.Arc;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.store.query.Answers;

@@ -1,10 +1,10 @@
 package reach.manifest.client;
 
-import reach.base.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Supplier;
+import reach.base.Clock;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -60,8 +60,8 @@ public final class DiskRoom {
     }
   }
 
-  /// Other methods take unknown room for ample. That is how it is just after a node, or the catalog's
-  /// leader, has started.
+  /// Other methods take unknown room for ample. That is how it is just after a node, or the
+  /// catalog's leader, has started.
   public boolean isKnown() {
     return manifest.room().map(Bulletin.Room::replicaBytes).isPresent();
   }

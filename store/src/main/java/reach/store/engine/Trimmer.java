@@ -16,6 +16,7 @@ import reach.store.engine.write.Committer;
 import reach.store.engine.write.ExpiredErasures;
 import reach.store.engine.write.Flusher;
 import reach.store.engine.write.GenerationCutter;
+import reach.store.engine.write.Headroom;
 import reach.store.engine.write.MergePlanner;
 import reach.store.engine.write.NewFiles;
 import reach.store.engine.write.PurgeBudget;
@@ -32,6 +33,10 @@ final class Trimmer {
 
   /// About what a run takes for a record, to charge the saved tables to the purge budget.
   private static final int RECORD_BYTES = 2;
+
+  /// A node's stores share one disk. When that is nearly full, it has room for one's tables at a
+  /// time.
+  private static final ReentrantLock SCARCE_ROOM = new ReentrantLock();
 
   private record FirstErasure(LogFile log, long snapshot) {}
 
@@ -66,17 +71,25 @@ final class Trimmer {
       return false;
     }
     try {
-      if (forgetter.step()) {
-        flusher.flushToFreeRoom();
-        return true;
+      if (!Headroom.isNearlyFull(folder, views.index())) {
+        return trimInTurn(horizon);
       }
-      return trimInTurn(horizon);
+      SCARCE_ROOM.lock();
+      try {
+        return trimInTurn(horizon);
+      } finally {
+        SCARCE_ROOM.unlock();
+      }
     } finally {
       turn.unlock();
     }
   }
 
   private boolean trimInTurn(long horizon) throws IOException {
+    if (forgetter.step()) {
+      flusher.flushToFreeRoom();
+      return true;
+    }
     Index index = views.index();
     if (index.trees().keySet().stream().anyMatch(TreeName::holdsDays)) {
       erasures.update(index);
@@ -169,7 +182,7 @@ final class Trimmer {
     if (!any) {
       return false;
     }
-    if (TABLES_TO_LOG * bytes > index.tablesBytes()) {
+    if (TABLES_TO_LOG * bytes > index.tablesBytes() || Headroom.isNearlyFull(folder, index)) {
       return true;
     }
     long records = (index.tablesBytes() + bytes) / RECORD_BYTES;

@@ -30,6 +30,11 @@ public record MergePolicy(int maxRuns, long maxRecords, long filterRecords) {
   /// @param live the pairs that the runs hold, once removals are counted
   /// @param room the most records that the disk has room to merge
   public Optional<Choice> next(List<Shape> partitions, long live, long room) {
+    return next(partitions, live, room, live / GARBAGE_SHARE);
+  }
+
+  /// @param mostDead the dead records that are worth no merge
+  public Optional<Choice> next(List<Shape> partitions, long live, long room, long mostDead) {
     long stored = 0;
     long small = 0;
     boolean idle = true;
@@ -52,7 +57,7 @@ public record MergePolicy(int maxRuns, long maxRecords, long filterRecords) {
       return Optional.empty();
     }
     Optional<Choice> forGarbage =
-        (stored - live) * GARBAGE_SHARE > live ? fullest(partitions, 0, room) : Optional.empty();
+        stored - live > mostDead ? fullest(partitions, 0, room) : Optional.empty();
     return forGarbage.isEmpty() && small > filterRecords
         ? fullest(partitions, 1, room)
         : forGarbage;

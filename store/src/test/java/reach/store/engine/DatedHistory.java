@@ -3,7 +3,6 @@ package reach.store.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.store.HouseholdNumbers.BUCKETS;
 
-import reach.sketch.Arc;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,6 +18,7 @@ import reach.change.Change;
 import reach.change.Days;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
+import reach.sketch.Arc;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.sketch.Sharding;
@@ -65,7 +65,13 @@ public final class DatedHistory {
   }
 
   private DatedHistory(
-      long seed, int households, int segments, int batchRows, int days, boolean reverts, boolean sweepsInParts) {
+      long seed,
+      int households,
+      int segments,
+      int batchRows,
+      int days,
+      boolean reverts,
+      boolean sweepsInParts) {
     this.sweepsInParts = sweepsInParts;
     random = new Random(seed * 7919);
     this.households = households;

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,13 +16,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.roaringbitmap.RoaringBitmap;
 import reach.change.Change;
 import reach.change.Days;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
+import reach.sketch.Arc;
 import reach.sketch.Sharding;
 import reach.store.MemoryStore;
 import reach.store.engine.state.Limits;
+import reach.store.engine.write.Headroom;
 
 /// A disk fills while acknowledged snapshots wait, and is never made larger.
 class FullDiskTest {
@@ -77,6 +81,50 @@ class FullDiskTest {
       follow(store, true);
     }
     assertHasRecovered();
+  }
+
+  /// The due pairs are too few for their logs to be worth saving the tables, or their removals
+  /// worth a merge, if the disk had room.
+  @Test
+  void aSweepInPartsGetsItsRoomBackAndEnds() throws IOException {
+    int households = 10_000;
+    disk.capacityBytes = Long.MAX_VALUE;
+    var due = new PairBatch();
+    IntStream.range(0, households).forEach(number -> due.add(Stores.household(number), 0));
+    for (int turn = 0; turn < 30; turn++) {
+      var lasting = new PairBatch();
+      var random = new Random(turn);
+      for (int number = 0; number < households; number++) {
+        lasting.add(Stores.household(number), 1 + random.nextInt(5_000));
+      }
+      log.add(lasting.slices(new Sharding(1, 1), Change.Pairs.LIVE, Days.NONE)[0]);
+    }
+    log.add(due.slices(new Sharding(1, 1), Change.Pairs.LIVE, 20_000)[0]);
+    try (LsmStore store = Stores.open(dir, disk, LIMITS, 1)) {
+      follow(store, true);
+    }
+    long tablesBytes = 16L * households;
+    disk.capacityBytes = (disk.usedBytes() + tablesBytes + 12_000) * 32 / 31;
+
+    try (LsmStore store = Stores.open(dir, disk, LIMITS, 2)) {
+      int parts = 50;
+      for (int part = 0; part < parts; part++) {
+        LongSupplier room =
+            () ->
+                disk.freeBytes(dir)
+                    - Headroom.bytesOf(disk.capacityBytes)
+                    - tablesBytes
+                    - store.unwrittenBytes();
+        long needed = 9L * households / parts;
+        follow(store, /* pinsExpire= */ room.getAsLong() < needed);
+        assertThat(room.getAsLong()).as("the room for part %d", part).isGreaterThan(needed - 1);
+        var sweep = new Change.Expire(20_001, 1, RoaringBitmap.bitmapOf(0));
+        log.add(SliceFormat.write(sweep.within(Arc.ALL.part(part, parts))));
+        follow(store, false);
+      }
+      assertThat(store.flushed()).isEqualTo(log.size());
+      assertThat(DatedHistory.daysIn(store, log.size(), 0)).isEmpty();
+    }
   }
 
   /// All the changes of a snapshot are kept until it has ended, so gateways refuse such a deletion.

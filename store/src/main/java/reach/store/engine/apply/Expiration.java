@@ -1,7 +1,7 @@
 package reach.store.engine.apply;
 
-import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntPredicate;
 import reach.change.Change;
 import reach.change.Days;
 import reach.store.days.DayLookup;

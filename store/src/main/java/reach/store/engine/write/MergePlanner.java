@@ -30,11 +30,14 @@ public record MergePlanner(
 
   Optional<Claims.Claim> next(Index index) {
     long roomBytes = (long) (Reservation.available(folder.disk(), folder.path()) / ROOM_FACTOR);
+    boolean nearlyFull = Headroom.isNearlyFull(folder, index);
     Claims.Claim smallest = null;
     for (Map.Entry<TreeName, Tree> tree : index.trees().entrySet()) {
       TreeName name = tree.getKey();
       Claims.Claim claim =
-          (name.isRecentDays() ? dueToSettle(name, index) : due(name, tree.getValue(), roomBytes))
+          (name.isRecentDays()
+                  ? dueToSettle(name, index)
+                  : due(name, tree.getValue(), roomBytes, nearlyFull))
               .filter(due -> due.inputs().bytes() <= roomBytes)
               .orElse(null);
       if (claim != null
@@ -54,15 +57,14 @@ public record MergePlanner(
         : Optional.empty();
   }
 
-  private Optional<Claims.Claim> due(TreeName name, Tree tree, long roomBytes) {
+  private Optional<Claims.Claim> due(TreeName name, Tree tree, long roomBytes, boolean nearlyFull) {
     long stored = tree.runs().mapToLong(Run::records).sum();
     long bytes = tree.partitions().stream().mapToLong(Partition::bytes).sum();
     long room = (long) ((double) roomBytes * (double) stored / (double) Math.max(1, bytes));
     List<MergePolicy.Shape> shapes = tree.partitions().stream().map(claims::shapeOf).toList();
-    return folder
-        .limits()
-        .policyFor(name, tree)
-        .next(shapes, liveIn(name, tree, stored), room)
+    MergePolicy policy = folder.limits().policyFor(name, tree);
+    long live = liveIn(name, tree, stored);
+    return (nearlyFull ? policy.next(shapes, live, room, 0) : policy.next(shapes, live, room))
         .map(
             choice -> {
               Partition inputs = tree.partitions().get(choice.partition()).from(choice.first());
