@@ -185,7 +185,7 @@ final class Drafter {
         && sketcher.sizes(list) > NEARLY_ALL * sketcher.sizes(all)) {
       return sketcher.columns(sampler, all, rate, last.field());
     }
-    Field field = new Field.Settled(doubt.outside(), blocks.leastGains(Widener.CLOSE));
+    Field field = Doubt.narrowed(context, draft, last.field(), blocks.leastGains(Widener.CLOSE));
     // The others lost to the last picks, which says nothing of new ones. A draft that turns to a
     // family needs the members that the last one had no use for.
     while (true) {

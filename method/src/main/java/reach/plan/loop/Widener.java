@@ -19,6 +19,7 @@ import reach.plan.screen.Doubt;
 import reach.plan.screen.Field;
 import reach.plan.screen.Screen;
 import reach.plan.screen.Sight;
+import reach.plan.screen.Unread;
 
 /// Brings in the segments that a draft's list may lack. For one plan.
 final class Widener {
@@ -30,7 +31,7 @@ final class Widener {
 
   private static final int SUSPECTS_BESIDES = 300;
 
-  /// This part of the suspects are the stronger ones. See [Doubt].
+  /// This part of the suspects are the stronger ones. See [Unread].
   private static final double STRONGER = 0.3;
 
   /// This part of the suspects' places goes to the best of each kind, so that copies of one segment
@@ -99,7 +100,8 @@ final class Widener {
   /// The picks, their closest contenders, and either every segment that is large enough to matter
   /// or a screen's suspects, whichever costs less.
   Turn wider(Turn last, Blocks blocks, Doubt doubt, double rate) {
-    power *= last.field() instanceof Field.Screened ? 2 : 1;
+    boolean reopened = last.field() instanceof Field.Settled && screens > 0;
+    power *= last.field() instanceof Field.Screened || reopened ? 2 : 1;
     Draft draft = blocks.draft();
     Sampler sampler = Sampler.like(context, draft.sample());
     int[] picks = draft.ownPicks();
@@ -172,7 +174,8 @@ final class Widener {
     Screen.Found found = screen.run(wanted, rate, screens++, wide.areNeeded());
     Ranking suspects = found.suspects();
     if (doubt.withOutside(found.loss()).isSettled()) {
-      return new Turn(draft, new Field.Settled(found.loss(), new double[0]));
+      Unread unread = Unread.cleared(context, draft, found);
+      return new Turn(draft, new Field.Settled(unread, 0, new double[0]));
     }
     int usual = width;
     boolean afterLeaders = readLeaders && screens == 1;
@@ -198,7 +201,8 @@ final class Widener {
             sight,
             wide.before(found, sight),
             afterLeaders && width > usual,
-            found.hidden());
+            found.hidden(),
+            draft.reach());
     return sketcher.columns(sampler, list, next, field);
   }
 
@@ -251,7 +255,8 @@ final class Widener {
         new Sight(blocks.ends(), keeps, cuts),
         List.of(),
         /* keptAll= */ false,
-        doubt.outside());
+        doubt.outside(),
+        /* screenedReach= */ 0);
   }
 
   int width(Draft draft) {

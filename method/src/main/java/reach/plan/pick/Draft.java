@@ -70,6 +70,11 @@ public record Draft(
         .toArray();
   }
 
+  /// The households that the sample says its picks reach.
+  public double reach() {
+    return value / sample().rate();
+  }
+
   /// The sampled households that no pick covers, or an estimate.
   public double uncovered() {
     return Math.max(0, sample().households() - (double) covered());

@@ -1,13 +1,9 @@
 package reach.plan.screen;
 
-import java.util.Arrays;
-import reach.plan.Candidates;
 import reach.plan.Context;
-import reach.plan.SegmentLists;
 import reach.plan.pick.Draft;
 import reach.plan.pick.RowGreedy;
 import reach.plan.pick.Sample;
-import reach.plan.pick.Shortlist;
 import reach.sketch.Marked;
 
 /// What a draft may have lost beside greedy on all pairs, in shares of its reach. Weighing it takes
@@ -35,40 +31,6 @@ public record Doubt(double noise, double outside, double tolerance) {
   /// of the reach.
   private static final double LEAST_DEVIATIONS = 0.7;
 
-  /// The suspects that were not read would add this part of what the weaker ones did.
-  private static final double TAIL = 0.7;
-
-  /// A screen says less of a draft that is far from the one that it screened. This part of the gain
-  /// is in doubt for that.
-  private static final double DRIFT = 0.08;
-
-  /// Among a few picks, one that changes alters much of what the next must beat. So this over their
-  /// number is added.
-  private static final double DRIFT_OF_FEW = 2.5;
-
-  /// A screen that could see little must not pass for having found little. It is taken to have
-  /// found at least [#WARY] of the gain and [#UNSEEN] besides, and to have missed [#BLIND] of that
-  /// times its odds. See journal/one-loop.md for the catalogs that set these.
-  private static final double WARY = 0.4;
-
-  private static final double UNSEEN = 0.015;
-  private static final double BLIND = 0.18;
-
-  /// Beside a wide list that was kept whole, a gain of this many picks would have shown. So a
-  /// screen that gained next to nothing there has only that much unseen.
-  private static final double UNSEEN_PICKS = 1;
-
-  /// What a few picks miss is not averaged out, so this over their number is added to [#UNSEEN].
-  private static final double UNSEEN_BY_ONE = 0.04;
-
-  /// That guards the worst case, so it counts only as far as the bounds leave more than this at
-  /// stake. It is half of what is promised.
-  private static final double AIMED_LOSS = 0.025;
-
-  /// A bound has no error to leave room for, and is seldom met, so it counts for this part of an
-  /// estimate. With 0.4, a plan of ten picks lost 2.5%.
-  private static final double OF_A_BOUND = 0.6;
-
   /// The trial for noise costs as much as greedy did. So a draft that cannot be the last is only
   /// given the least noise.
   ///
@@ -78,12 +40,13 @@ public record Doubt(double noise, double outside, double tolerance) {
     double outside =
         switch (field) {
           case Field.Largest _, Field.Rows _ -> bound;
-          case Field.Settled settled -> settled.loss() + fall(settled, draft);
-          case Field.Screened screened ->
-              bound <= tolerance(draft) / 4 ? bound : missedBy(screened, draft, bound);
+          case Field.Settled settled ->
+              settled.unread().loss(draft) + settled.lost() + fall(settled, draft);
+          case Field.Screened _ ->
+              bound <= tolerance(draft) / 4 ? bound : Unread.of(context, draft, field).loss(draft);
         };
     // Greedy may well reach every household whose row was capped.
-    double most = field instanceof Field.Rows ? bound : OF_A_BOUND * bound;
+    double most = field instanceof Field.Rows ? bound : Unread.OF_A_BOUND * bound;
     double loss = Math.min(most, outside);
     return new Doubt(
         noise(draft, field, !thin && loss <= tolerance(draft)), loss, tolerance(draft));
@@ -136,9 +99,7 @@ public record Doubt(double noise, double outside, double tolerance) {
     if (field instanceof Field.Rows) {
       return (double) draft.sample().capped() / draft.value();
     }
-    double unlisted = field instanceof Field.Largest(double size) ? size : Double.MAX_VALUE;
-    return Math.min(draft.uncovered(), excess(unlistedSizes(context, draft, unlisted), draft))
-        / draft.value();
+    return Unread.bound(Unread.sizes(context, draft, field), draft);
   }
 
   /// The most that filling a draft's spare slots could add. A list from rows may lack the segments
@@ -152,32 +113,15 @@ public record Doubt(double noise, double outside, double tolerance) {
     return bound(context, draft, field);
   }
 
-  /// The sampled households that other segments would add in place of the weakest picks.
-  ///
-  /// @param gains theirs in households, falling, and one for each slot
-  static double excess(double[] gains, Draft draft) {
-    double sum = 0;
-    for (int i = 0; i < gains.length; i++) {
-      sum += Math.max(0, gains[i] * draft.sample().rate() - draft.gain(gains.length - 1 - i));
-    }
-    return sum;
-  }
-
   /// A bound on the size of any segment that is off a draft's list.
   public static double largestUnlisted(Context context, Draft draft) {
-    return unlistedSizes(context, draft, Double.MAX_VALUE)[0];
+    return Unread.sizes(context, draft, Double.MAX_VALUE)[0];
   }
 
-  /// Bounds on the sizes of the largest unlisted segments, one for each slot.
-  private static double[] unlistedSizes(Context context, Draft draft, double bound) {
-    Candidates pool = context.problem.pool();
-    int[] ranked = pool.largest();
-    int[] unlisted = draft.list().unlisted(ranked);
-    double rest = pool.count() > ranked.length ? pool.sizeBound(ranked[ranked.length - 1]) : 0;
-    double[] sizes = new double[draft.slots()];
-    Arrays.setAll(
-        sizes, i -> i < unlisted.length ? pool.sizeBound(unlisted[i]) : Math.min(bound, rest));
-    return sizes;
+  /// The field of a list that keeps only a settled draft's contenders. See [Field.Settled].
+  public static Field narrowed(Context context, Draft draft, Field field, double[] leastGains) {
+    double lost = field instanceof Field.Settled last ? last.lost() + fall(last, draft) : 0;
+    return new Field.Settled(Unread.of(context, draft, field), lost, leastGains);
   }
 
   /// A step whose gain has fallen under those of the dropped segments is in doubt by that much.
@@ -192,46 +136,4 @@ public record Doubt(double noise, double outside, double tolerance) {
     return sum / draft.value();
   }
 
-  /// What the weaker suspects added stands for what the unread ones would.
-  private static double missedBy(Field.Screened screen, Draft draft, double bound) {
-    Shortlist list = draft.list();
-    Draft earlier = list.followSegments(screen.earlier());
-    double gained = draft.leadOver(earlier);
-    double found =
-        gained > 0 && screen.stronger().length < list.size()
-            ? Math.min(gained, draft.leadOver(list.only(screen.stronger()).greedy()))
-            : 0;
-    double odds = screen.sight().oddsOfMissing(draft);
-    double ofAll = screen.oddsOfEscapingAll(draft);
-    double unseen =
-        screen.keptAll()
-            ? Math.clamp(Math.max(gained, UNSEEN_PICKS / draft.slots()), UNSEEN / 4, UNSEEN)
-            : UNSEEN;
-    double blind =
-        BLIND
-            * (Math.max(found, WARY * gained) * odds
-                + (unseen + UNSEEN_BY_ONE / draft.slots()) * ofAll)
-            * Math.max(0, 1 - AIMED_LOSS / bound);
-    double drift = DRIFT + (draft.slots() > 1 ? DRIFT_OF_FEW / draft.slots() : 0);
-    return Math.max(TAIL * found, blind)
-        + Math.min(drift * gained, reopened(earlier, draft))
-        + screen.hidden();
-  }
-
-  /// The most that a screened draft's picks can have hidden of a later draft's rivals.
-  ///
-  /// A rival of the last pick is a rival at the first screened step that added no more. There it
-  /// lacked only what the picks before that step cover, and the later draft leaves open.
-  private static double reopened(Draft screened, Draft draft) {
-    int steps = 0;
-    while (steps < screened.slots() && screened.gain(steps) > draft.lastGain()) {
-      steps++;
-    }
-    if (steps >= screened.steps().size()) {
-      return Double.POSITIVE_INFINITY;
-    }
-    int[] both =
-        SegmentLists.join(SegmentLists.first(screened.ownPicks(), steps), draft.ownPicks());
-    return (double) (draft.list().coveredBy(both) - draft.covered()) / draft.value();
-  }
 }

@@ -19,6 +19,7 @@ public sealed interface Field {
   /// @param before of earlier screens, which read other households
   /// @param keptAll whether it also has the whole of a wide list that gave the earlier picks
   /// @param hidden the share of the reach whose rows were over the cap
+  /// @param screenedReach of the draft whose gains a suspect had to pass, or 0 if there was none
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   record Screened(
       int[] earlier,
@@ -26,7 +27,8 @@ public sealed interface Field {
       Sight sight,
       List<Sight> before,
       boolean keptAll,
-      double hidden)
+      double hidden,
+      double screenedReach)
       implements Field {
     /// A rival must lead by a few percent to matter, which cuts its odds with each screen this
     /// much.
@@ -43,9 +45,11 @@ public sealed interface Field {
     }
   }
 
-  /// It has the contenders of a list that had cost no more than this share of the reach.
+  /// It has the contenders of a list that had left little doubt.
   ///
+  /// @param unread what is known of the segments that were off that list
+  /// @param lost the share of the reach that dropping segments from earlier lists may have cost
   /// @param leastGains for each step, the gain in households under which segments were dropped
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  record Settled(double loss, double[] leastGains) implements Field {}
+  record Settled(Unread unread, double lost, double[] leastGains) implements Field {}
 }

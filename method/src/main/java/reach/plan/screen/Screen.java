@@ -227,7 +227,7 @@ public final class Screen {
       double root = Math.sqrt(seen) + 1 / Math.sqrt(i + 1) / last.perRoot;
       gains[i] = root * root;
     }
-    return Doubt.excess(gains, draft) / draft.value();
+    return Unread.excess(gains, draft) / draft.value();
   }
 
   /// The cap is there to save work, and a read that it spoils is lost. So rows are capped only if
