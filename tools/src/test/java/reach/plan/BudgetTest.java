@@ -144,6 +144,30 @@ class BudgetTest {
         });
   }
 
+  /// Sizes allow the target twice its households, and the budget could buy all of those.
+  @Test
+  void theTargetsSizeBoundsTheBestPlan() throws IOException {
+    int[] all = data.fresh(900_000);
+    data.add("left", Arrays.copyOf(all, 600_000));
+    data.add("right", Arrays.copyOfRange(all, 300_000, all.length));
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < 60; i++) {
+      data.add(i + "@1000", SetSystem.some(all, 60_000, random));
+    }
+    data.add("cheap@100", data.fresh(10));
+    inLab(
+        lab -> {
+          Ask ask = plan(30).allOf("left", "right");
+          PricedLab.Score plain = lab.score(within(220_000, Billing.HIGHEST, ask));
+          double share = plain.truth().reach() / 300_000.0;
+          assertThat(plain.expectThePromise("a plan").qualityFloor()).isBetween(0.9 * share, share);
+          assertThat(lab.plan(within(220_000, Billing.HIGHEST, ask.compared())).qualityFloor())
+              .isBetween(0.96 * share, share);
+          assertThat(lab.plan(within(220_000, Billing.HIGHEST, ask.exact())).qualityFloor())
+              .isBetween(share - 0.001, share);
+        });
+  }
+
   /// The small ones are nowhere near the largest of any price, and only a screen shows the local
   /// ones.
   @ParameterizedTest

@@ -19,6 +19,7 @@ import reach.plan.SegmentLists;
 import reach.plan.Tariff;
 import reach.plan.Unchecked;
 import reach.plan.check.Guard;
+import reach.plan.check.SampledCeiling;
 import reach.plan.pick.Sample;
 import reach.plan.pick.Sampler;
 import reach.plan.pick.Shortlist;
@@ -447,12 +448,15 @@ final class BudgetPlanner {
       throw Unchecked.because("%d sketches kept finding better segments".formatted(MAX_TURNS));
     }
     double households = last == null ? problem.guessHouseholds() : last.sample.open();
-    return new Sampler(context, new int[0], households)
-        .columns(
-            SegmentLists.join(problem.include(), list, undercutters),
-            rate,
-            budgets.heldPairs(),
-            last);
+    Shortlist drawn =
+        new Sampler(context, new int[0], households)
+            .columns(
+                SegmentLists.join(problem.include(), list, undercutters),
+                rate,
+                budgets.heldPairs(),
+                last);
+    SampledCeiling.noteTarget(context, drawn.sample);
+    return drawn;
   }
 
   private PricedDraft search(Shortlist drawn) {
