@@ -135,5 +135,4 @@ public record Doubt(double noise, double outside, double tolerance) {
     }
     return sum / draft.value();
   }
-
 }
