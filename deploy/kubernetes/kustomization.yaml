@@ -1,8 +1,8 @@
-# See docs/kubernetes.md.
+# A cluster in one zone. For three, use zones/. See docs/kubernetes.md.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: reach
-resources: [services.yaml, catalog.yaml, store.yaml, gateway.yaml]
+resources: [shared, sets]
 images:
   # Name the image that you built from deploy/Dockerfile.
   - {name: reach, newName: reach, newTag: latest}

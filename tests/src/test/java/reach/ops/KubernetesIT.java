@@ -2,6 +2,7 @@ package reach.ops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -17,31 +18,26 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import reach.base.Json;
+import reach.cluster.Member;
+import reach.ops.blueprint.HostList;
 import reach.faults.TestPorts;
 
 /// The steps of docs/kubernetes.md, on [Pods].
 @Timeout(400)
 class KubernetesIT {
+  private static final Path ONE_ZONE = Path.of("deploy/kubernetes");
+  private static final Path ZONES = ONE_ZONE.resolve("zones");
+
   @TempDir Path temp;
 
   @Test
   void podsAreFoundedFromOneSecretAndKeepTheirDataThroughARollWithNewAddresses() throws Exception {
     int port = TestPorts.reserve();
-    Path secret = temp.resolve("prod/pods");
-    Outcome.of(
-            "configure",
-            "--kubernetes",
-            "--hosts",
-            Pods.MANIFESTS.resolve("hosts.txt"),
-            "--dir",
-            secret.getParent(),
-            "--port",
-            port)
-        .succeeded();
+    Path secret = configure(ONE_ZONE, port);
     List<String> files = List.of(secret.toFile().list());
     assertThat(files).doesNotContain("ca.key");
 
-    try (var pods = new Pods(temp, secret, port)) {
+    try (var pods = new Pods(ONE_ZONE, temp, secret, port)) {
       startAndAwait(pods, pods.all(), () -> reach(pods, "init"));
       assertThat(pods.log(pods.all().getFirst())).contains("MaxHeapSize=" + (1 << 30));
       load(pods, "before");
@@ -64,6 +60,42 @@ class KubernetesIT {
       assertDashboardHasItsMetrics(pods, Files.readString(secret.resolve("token")).strip());
     }
     assertThat(secret.toFile().list()).hasSameElementsAs(files);
+  }
+
+  @Test
+  void eachZoneIsAFailureDomainAndTheLossOfOneWithItsVolumesLosesNothing() throws Exception {
+    int port = TestPorts.reserve();
+    Path secret = configure(ZONES, port);
+    try (var pods = new Pods(ZONES, temp, secret, port)) {
+      assertThat(HostList.read(ZONES.resolve("hosts.txt"), port))
+          .extracting(node -> node.host().replaceFirst("\\..*", ""), Member::domain)
+          .containsExactlyInAnyOrderElementsOf(
+              pods.all().stream().map(pod -> tuple(pod.name(), pod.zone())).toList());
+      startAndAwait(pods, pods.all(), () -> reach(pods, "init"));
+      load(pods, "before");
+
+      List<Pods.Pod> zone = pods.all().stream().filter(pod -> pod.zone().equals("zone-a")).toList();
+      assertThat(zone).hasSize(5);
+      for (Pods.Pod pod : zone) {
+        pods.lose(pod);
+      }
+      load(pods, "without");
+      assertThat(reach(pods, "plan", "--exact")).contains("Reach: 2 households");
+
+      startAndAwait(pods, zone, () -> load(pods, "after"));
+      assertThat(reach(pods, "plan", "--exact")).contains("Reach: 3 households");
+    }
+  }
+
+  /// Returns the folder of the Secret.
+  private Path configure(Path manifests, int port) {
+    Path dir = temp.resolve("prod");
+    Path hosts = manifests.resolve("hosts.txt");
+    Outcome outcome =
+        Outcome.of("configure", "--kubernetes", "--hosts", hosts, "--dir", dir, "--port", port);
+    outcome.succeeded();
+    assertThat(outcome.err()).doesNotContain("warning");
+    return dir.resolve("pods");
   }
 
   private static void startAndAwait(Pods pods, List<Pods.Pod> some, Callable<?> meanwhile)
@@ -100,7 +132,9 @@ class KubernetesIT {
 
   private void assertDashboardHasItsMetrics(Pods pods, String token) throws Exception {
     // Refusals have no metric before the first.
-    assertThatThrownBy(() -> pods.get(pods.all().getLast(), "/metrics", "wrong"))
+    Pods.Pod gateway =
+        pods.all().stream().filter(pod -> pod.name().equals("gateway-0")).findAny().orElseThrow();
+    assertThatThrownBy(() -> pods.get(gateway, "/metrics", "wrong"))
         .hasMessageContaining("401");
     var metrics = new StringBuilder();
     for (Pods.Pod pod : pods.all()) {

@@ -18,17 +18,21 @@ import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import reach.client.Connection;
 import tools.jackson.databind.JsonNode;
+import org.apache.commons.io.file.PathUtils;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
-/// Runs the StatefulSets in `deploy/kubernetes` as processes, with the arguments, mounts, memory
+/// Runs the StatefulSets of a kustomization as processes, with the arguments, mounts, memory
 /// limits and probes that they state. A pod gets a new loopback address each time that it starts,
 /// and a hosts file stands in for the cluster's DNS.
 final class Pods implements AutoCloseable {
-  static final Path MANIFESTS = Path.of("deploy/kubernetes");
-
   record Pod(JsonNode set, int ordinal) {
     String name() {
       return set.at("/metadata/name").asString() + "-" + ordinal;
+    }
+
+    /// The zone that it is pinned to, or empty.
+    String zone() {
+      return set.at("/spec/template/spec/nodeSelector/topology.kubernetes.io~1zone").asString("");
     }
 
     JsonNode container() {
@@ -41,28 +45,19 @@ final class Pods implements AutoCloseable {
   private final Path home;
   private final Path secret;
   private final int port;
-  private final String namespace;
   private final List<Pod> all = new ArrayList<>();
   private final Map<Pod, Running> running = new HashMap<>();
   private final SSLSocketFactory tls;
   private int starts;
 
-  Pods(Path home, Path secret, int port) {
+  Pods(Path manifests, Path home, Path secret, int port) throws Exception {
     this.home = home;
     this.secret = secret;
     this.port = port;
     tls = Connection.trusting(secret.resolve("ca.pem")).getSocketFactory();
-    var yaml = new YAMLMapper();
-    JsonNode kustomization = yaml.readTree(MANIFESTS.resolve("kustomization.yaml"));
-    namespace = kustomization.get("namespace").asString();
-    for (JsonNode file : kustomization.get("resources")) {
-      for (JsonNode set :
-          yaml.readerFor(JsonNode.class)
-              .<JsonNode>readValues(MANIFESTS.resolve(file.asString()))
-              .readAll()) {
-        IntStream.range(0, set.at("/spec/replicas").asInt(0))
-            .forEach(i -> all.add(new Pod(set, i)));
-      }
+    String built = Outcome.ofProcess(home, "kustomize", "build", manifests.toAbsolutePath()).succeeded();
+    for (JsonNode set : new YAMLMapper().readerFor(JsonNode.class).<JsonNode>readValues(built).readAll()) {
+      IntStream.range(0, set.at("/spec/replicas").asInt(0)).forEach(i -> all.add(new Pod(set, i)));
     }
   }
 
@@ -119,12 +114,20 @@ final class Pods implements AutoCloseable {
     publishAddresses();
   }
 
+  /// Ends a pod at once, and deletes its volumes.
+  void lose(Pod pod) throws IOException {
+    running.remove(pod).process.destroyForcibly().onExit().join();
+    PathUtils.deleteDirectory(home.resolve(pod.name()).resolve("var"));
+    publishAddresses();
+  }
+
   /// The Service for clients leads to any one gateway.
   private void publishAddresses() throws IOException {
     List<String> lines = new ArrayList<>();
     running.forEach(
         (pod, at) -> {
           String service = pod.set.at("/spec/serviceName").asString();
+          String namespace = pod.set.at("/metadata/namespace").asString();
           lines.add("%s %s.%s.%s.svc".formatted(at.address, pod.name(), service, namespace));
           if (pod.name().startsWith("gateway")) {
             lines.add("%s api.%s.svc".formatted(at.address, namespace));

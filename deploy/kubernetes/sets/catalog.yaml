@@ -1,26 +1,26 @@
 apiVersion: apps/v1
 kind: StatefulSet
-metadata: {name: gateway}
+metadata: {name: catalog}
 spec:
   # hosts.txt has a line for each.
-  replicas: 2
+  replicas: 5
   serviceName: nodes
   # No pod is ready before most voters run, so none may wait for the one before it.
   podManagementPolicy: Parallel
   minReadySeconds: 10
   selector:
-    matchLabels: {app: reach, set: gateway}
+    matchLabels: {app: reach, set: catalog}
   template:
     metadata:
-      labels: {app: reach, set: gateway}
+      labels: {app: reach, set: catalog}
     spec:
-      # Each pod counts as a failure domain, so no two of these may share a machine.
+      # So that the loss of a machine takes one of these at most.
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
-                matchLabels: {app: reach, set: gateway}
+                matchLabels: {app: reach, set: catalog}
       automountServiceAccountToken: false
       enableServiceLinks: false
       terminationGracePeriodSeconds: 45
@@ -57,9 +57,6 @@ spec:
             httpGet: {path: /readyz, port: https, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 5
-          # The Service must stop sending it requests before it stops listening.
-          lifecycle:
-            preStop: {exec: {command: [sleep, "5"]}}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
@@ -68,6 +65,7 @@ spec:
             - {name: settings, mountPath: /etc/reach, readOnly: true}
             - {name: tmp, mountPath: /tmp}
             - {name: data, mountPath: /var/lib/reach/data}
+            - {name: members, mountPath: /var/lib/reach/members}
       volumes:
         - name: settings
           secret: {secretName: reach, defaultMode: 0440}
@@ -76,11 +74,6 @@ spec:
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 20Gi}}}
----
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata: {name: gateway}
-spec:
-  maxUnavailable: 1
-  selector:
-    matchLabels: {app: reach, set: gateway}
+    # By this a voter notices that its data volume has come back empty or old.
+    - metadata: {name: members}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}

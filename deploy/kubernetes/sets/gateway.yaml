@@ -1,26 +1,26 @@
 apiVersion: apps/v1
 kind: StatefulSet
-metadata: {name: catalog}
+metadata: {name: gateway}
 spec:
   # hosts.txt has a line for each.
-  replicas: 5
+  replicas: 2
   serviceName: nodes
   # No pod is ready before most voters run, so none may wait for the one before it.
   podManagementPolicy: Parallel
   minReadySeconds: 10
   selector:
-    matchLabels: {app: reach, set: catalog}
+    matchLabels: {app: reach, set: gateway}
   template:
     metadata:
-      labels: {app: reach, set: catalog}
+      labels: {app: reach, set: gateway}
     spec:
-      # Each pod counts as a failure domain, so no two of these may share a machine.
+      # So that the loss of a machine takes one of these at most.
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
-                matchLabels: {app: reach, set: catalog}
+                matchLabels: {app: reach, set: gateway}
       automountServiceAccountToken: false
       enableServiceLinks: false
       terminationGracePeriodSeconds: 45
@@ -57,6 +57,9 @@ spec:
             httpGet: {path: /readyz, port: https, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 5
+          # The Service must stop sending it requests before it stops listening.
+          lifecycle:
+            preStop: {exec: {command: [sleep, "5"]}}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
@@ -65,7 +68,6 @@ spec:
             - {name: settings, mountPath: /etc/reach, readOnly: true}
             - {name: tmp, mountPath: /tmp}
             - {name: data, mountPath: /var/lib/reach/data}
-            - {name: members, mountPath: /var/lib/reach/members}
       volumes:
         - name: settings
           secret: {secretName: reach, defaultMode: 0440}
@@ -74,14 +76,3 @@ spec:
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 20Gi}}}
-    # By this a voter notices that its data volume has come back empty or old.
-    - metadata: {name: members}
-      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}
----
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata: {name: catalog}
-spec:
-  maxUnavailable: 1
-  selector:
-    matchLabels: {app: reach, set: catalog}

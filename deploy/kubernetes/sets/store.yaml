@@ -14,7 +14,7 @@ spec:
     metadata:
       labels: {app: reach, set: store}
     spec:
-      # Each pod counts as a failure domain, so no two of these may share a machine.
+      # So that the loss of a machine takes one of these at most.
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -73,11 +73,3 @@ spec:
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 100Gi}}}
----
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata: {name: store}
-spec:
-  maxUnavailable: 1
-  selector:
-    matchLabels: {app: reach, set: store}
