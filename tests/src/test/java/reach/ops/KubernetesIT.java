@@ -19,8 +19,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import reach.base.Json;
 import reach.cluster.Member;
-import reach.ops.blueprint.HostList;
 import reach.faults.TestPorts;
+import reach.ops.blueprint.HostList;
 
 /// The steps of docs/kubernetes.md, on [Pods].
 @Timeout(400)
@@ -134,8 +134,7 @@ class KubernetesIT {
     // Refusals have no metric before the first.
     Pods.Pod gateway =
         pods.all().stream().filter(pod -> pod.name().equals("gateway-0")).findAny().orElseThrow();
-    assertThatThrownBy(() -> pods.get(gateway, "/metrics", "wrong"))
-        .hasMessageContaining("401");
+    assertThatThrownBy(() -> pods.get(gateway, "/metrics", "wrong")).hasMessageContaining("401");
     var metrics = new StringBuilder();
     for (Pods.Pod pod : pods.all()) {
       metrics.append(pods.get(pod, "/metrics", token));

@@ -16,14 +16,14 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
+import org.apache.commons.io.file.PathUtils;
 import reach.client.Connection;
 import tools.jackson.databind.JsonNode;
-import org.apache.commons.io.file.PathUtils;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
-/// Runs the StatefulSets of a kustomization as processes, with the arguments, mounts, memory
-/// limits and probes that they state. A pod gets a new loopback address each time that it starts,
-/// and a hosts file stands in for the cluster's DNS.
+/// Runs the StatefulSets of a kustomization as processes, with the arguments, mounts, memory limits
+/// and probes that they state. A pod gets a new loopback address each time that it starts, and a
+/// hosts file stands in for the cluster's DNS.
 final class Pods implements AutoCloseable {
   record Pod(JsonNode set, int ordinal) {
     String name() {
@@ -55,8 +55,10 @@ final class Pods implements AutoCloseable {
     this.secret = secret;
     this.port = port;
     tls = Connection.trusting(secret.resolve("ca.pem")).getSocketFactory();
-    String built = Outcome.ofProcess(home, "kustomize", "build", manifests.toAbsolutePath()).succeeded();
-    for (JsonNode set : new YAMLMapper().readerFor(JsonNode.class).<JsonNode>readValues(built).readAll()) {
+    String built =
+        Outcome.ofProcess(home, "kustomize", "build", manifests.toAbsolutePath()).succeeded();
+    for (JsonNode set :
+        new YAMLMapper().readerFor(JsonNode.class).<JsonNode>readValues(built).readAll()) {
       IntStream.range(0, set.at("/spec/replicas").asInt(0)).forEach(i -> all.add(new Pod(set, i)));
     }
   }
