@@ -32,7 +32,8 @@ final class StrayLines {
 
   /// The labels with which programs start a closing record.
   private static final Pattern TRAILER =
-      Pattern.compile("(?i)(trl|trlr|trailer|t(?=0000)|eof|end|ftr|footer)[\\W_]?\\d+");
+      Pattern.compile(
+          "(?i)(trl|trlr|trailer|[tz](?=0000)|eof|end|ftr|footer|total|count|rows)[\\W_]?\\d+");
 
   private final IdColumns columns;
   private final ReadOptions options;
@@ -200,7 +201,7 @@ final class StrayLines {
   /// Whether no other ID has its label. A random code may spell one, but hardly before zeros.
   private boolean isTrailer(String household) {
     return !household.isEmpty()
-        && "TEF".indexOf(household.charAt(0)) >= 0
+        && "CEFRTZ".indexOf(household.charAt(0)) >= 0
         && TRAILER.matcher(household).matches()
         && (household.contains("00") || !shape.isAsRandom(household))
         && !IdShape.stem(lastHousehold).equals(IdShape.stem(household))
