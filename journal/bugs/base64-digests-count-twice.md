@@ -24,4 +24,4 @@ The shards know nothing of open loads, or of batches that are being saved, so bo
 
 **Tests.** `DigestCaseTest.digestsInBase64GoBesideHexadecimalOnesOnlyOnceTheyAreAllowed`, its reverse, `feedsInTheTwoFormsNeedNoSettingUntilTheyShareAHousehold`, `aGatewayKnowsAtOnceWhatAnotherHasDoneAboutBase64`, `aTeamsOwnDigestInASecondFormIsRefused` and `aTeamDoesNotLearnWhichDigestsTheClusterHas`.
 
-**What is left.** Two teams that each keep to another form count a household twice. No refusal can prevent that without telling one about the other. Base64 with no padding looks like any random ID. [The later fix](digests-of-one-load-at-two-gateways.md) lists the rest.
+**The cure.** The samples missed two teams, two gateways and reverts, and refused a batch that changed a pair's form. From level 9 the gateway [converts](../digest-forms.md), and these checks run only where the form is unknown (`DigestFormTest`, `RevertsTest.aRevertBringsBackNoSecondFormOfADigest`).

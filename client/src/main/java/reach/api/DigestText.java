@@ -31,6 +31,10 @@ public final class DigestText {
 
   private static final int NOT_STANDARD = 1 << 7;
   private static final byte[] VALUES = values();
+
+  /// [HexFormat] branches on each digit, which random ones make slow.
+  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
+
   private static final Base64.Encoder UNPADDED = Base64.getEncoder().withoutPadding();
   private static final Base64.Encoder URL_UNPADDED = Base64.getUrlEncoder().withoutPadding();
 
@@ -132,10 +136,9 @@ public final class DigestText {
   }
 
   private int writeHex() {
-    HexFormat hex = HexFormat.of();
     for (int at = 0; at < digest.length; at++) {
-      text[2 * at] = (byte) hex.toHighHexDigit(digest[at]);
-      text[2 * at + 1] = (byte) hex.toLowHexDigit(digest[at]);
+      text[2 * at] = HEX_DIGITS[(digest[at] >> 4) & 0xF];
+      text[2 * at + 1] = HEX_DIGITS[digest[at] & 0xF];
     }
     return text.length;
   }

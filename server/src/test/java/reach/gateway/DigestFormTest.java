@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -19,6 +21,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.DigestForm;
 import reach.api.DigestSettings;
@@ -112,6 +115,25 @@ class DigestFormTest extends WithStores {
     server.beforeCommand = DigestFormTest::beAway;
     server.beforeErased = DigestFormTest::beAway;
     json(server.upload("segment,household\ns,%s\ns,%s\n".formatted(BASE64, HEX)), 200);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HEX", "BASE64"})
+  void convertingAllocatesNothingForARow(DigestForm form) {
+    var stated = new FormSetting(64, form, List.of(DigestForm.AS_WRITTEN), null);
+    DigestSettings settings = DigestSettings.NEW.with(stated);
+    var folder = new DigestFolder(false, settings, () -> settings);
+    byte[][] ids = SPELLINGS.stream().map(id -> id.getBytes(UTF_8)).toArray(byte[][]::new);
+    FormConverter.Target nowhere = (_, _, _, _) -> {};
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    int rows = 100_000;
+    long before = 0;
+    for (int row = -rows; row < rows; row++) {
+      before = row == 0 ? threads.getCurrentThreadAllocatedBytes() : before;
+      byte[] id = ids[Math.floorMod(row, ids.length)];
+      folder.fold(id, 0, id.length, row % 5 == 0, nowhere);
+    }
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(rows);
   }
 
   @Test
