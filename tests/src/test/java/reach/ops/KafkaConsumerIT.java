@@ -306,6 +306,14 @@ class KafkaConsumerIT extends WithCluster {
   }
 
   @Test
+  void norAreTheHexadecimalAndBase64OfADigest() throws Exception {
+    publish(0, message("ids", "ab".repeat(16), "remove"));
+    publish(1, message("ids", "q6urq6urq6urq6urq6urqw==", "add"));
+    assertThat(refusal()).contains("no order");
+    assertThat(committed()).isEqualTo("0 0");
+  }
+
+  @Test
   void aTopicThatIsMadeAgainOrLosesItsEndOrItsOffsetsStopsIt() throws Exception {
     publish(0, message("t", "a", "add"));
     Process running = consumer(gateway);
