@@ -1,15 +1,11 @@
-# Words and a prefix in "Never pick" undid each other
+# Excluded words and prefixes undid each other
 
-**Found by** an independent test of the page, in Chromium, on 0.7.0.
+**How it showed.** On 0.7.0, with "shoppers" and then `acme/` in "Never pick", only the one segment that matched both was kept out. On 0.8.0, `plan --exclude-words health --exclude-prefix zenith/` still bought from Zenith, and on the page a second set of words dropped the first.
 
-**How it showed.** With "shoppers" and then `acme/` in the box, only the one segment that matched both was kept out.
+**Cause.** A request had one selection to rule out, and its words narrow its prefixes.
 
-**Cause.** A request's words narrow its prefixes, and the page sent both as they were.
+**First fix.** The page replaced the words by the IDs that they matched. That failed past 1,000 matches, and left the command as it was.
 
-**Fix.** The page replaces the words by the IDs that they match, or else the prefixes. If both match over 1,000, it says that it cannot. Words that come with prefixes from a link or a saved plan stay one entry, and keep their meaning.
+**Fix.** A request takes [lists of selections](../several-selections.md). Words that come with prefixes from an old link or saved plan stay one entry, and keep their meaning. A link with a list has another version, which the old page refuses.
 
-**Option that lost.** A second selection in the request. That is a new feature, which the gateways of 0.7.0 would refuse during an upgrade.
-
-**Cost.** The IDs are those of the moment, so a later segment with those words is not kept out. The box shows that.
-
-**Test.** `PageIT.wordsAndAPrefixInNeverPickBothKeepSegmentsOut`.
+**Tests.** `SelectionsIT`, `PageIT.wordsAndAPrefixInNeverPickBothKeepSegmentsOut` and `PageIT.everySetOfWordsIsKeptInTheFormALinkAndASavedPlan`.

@@ -10,7 +10,8 @@ const SHOWN_PER_CLICK = 500;
 export function labelOf({ text, isPrefix, isWords, within }, entries) {
   if (!isWords) return printable(text) + (isPrefix ? "…" : "");
   if (within?.length > 0) return `Of ${within.map((prefix) => `${printable(prefix)}…`).join(", ")}, those with ${quoted(text)}`;
-  return `${!within && entries.some((entry) => entry.isPrefix) ? "Of the prefixes, only those" : "All"} with ${quoted(text)}`;
+  if (within || !entries.some((entry) => entry.isPrefix)) return `All with ${quoted(text)}`;
+  return `Of the prefixes, ${entries.some((entry) => entry.isWords && entry.text !== text) ? "" : "only "}those with ${quoted(text)}`;
 }
 
 export class Chips {

@@ -78,6 +78,11 @@ export async function overlap(plans, signal) {
   return overlapAt({ snapshot, cluster }, plans, signal).catch((problem) => (problem.status === 410 ? onNewest() : Promise.reject(problem)));
 }
 
+function picksLeft(plan, { unmatched }) {
+  const retired = new Set(unmatched);
+  return picksOf(plan).filter((id) => !retired.has(id));
+}
+
 async function overlapAt(pin, [shown, saved], signal) {
   const recount = (plan, more) => api.count({ segments: picksOf(plan), skip_unknown: true, exact: shown.exact, ...pin, ...more }, signal);
   const counted = async (plan) => {
@@ -85,15 +90,16 @@ async function overlapAt(pin, [shown, saved], signal) {
     const answer = target ? await pricedAs(plan, (pricing) => recount(plan, { ...pricing, target })) : { reach: 0, exact: true, unmatched: [] };
     return { ...answer, target, lost };
   };
-  const [again, second] = await Promise.all([counted(shown), counted(saved)]);
+  const [again, other] = await Promise.all([counted(shown), counted(saved)]);
   // On the same data, a second estimate would only contradict the headline.
   const headline = pin.snapshot === shown.snapshot && !again.exact ? { reach: shown.reach, cost: shown.cost } : {};
   const first = { ...again, ...headline, lost: [...again.lost, ...(shown.lost ?? [])] };
+  const isSame = JSON.stringify([picksLeft(shown, again), again.target]) === JSON.stringify([picksLeft(saved, other), other.target]);
+  const second = isSame ? { ...other, reach: first.reach, cost: other.cost === again.cost ? first.cost : other.cost } : other;
   const isExact = first.exact && second.exact;
   let both = Math.min(first.reach, second.reach);
-  if (both > 0) {
-    const retired = new Set(second.unmatched);
-    const target = intersection(first.target, second.target, { any_of: picksOf(saved).filter((id) => !retired.has(id)) });
+  if (both > 0 && !isSame) {
+    const target = intersection(first.target, second.target, { any_of: picksLeft(saved, second) });
     both = Math.min(both, (await recount(shown, { target, exact: isExact })).reach);
   }
   return { first, second, both, isExact, snapshot: pin.snapshot };

@@ -1,6 +1,9 @@
 package reach.api;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /// The households in every `allOf`, in some `anyOf` if there are any, in no `noneOf`, and in some
@@ -20,6 +23,17 @@ public record Target(
         List.of(),
         joined(noneOf, other.noneOf),
         joined(alternatives(), other.alternatives()));
+  }
+
+  /// The same households, without naming some segments that have none. It is empty if the target
+  /// needs one of those, and so has no household either.
+  public Optional<Target> without(Set<String> empty) {
+    UnaryOperator<List<String>> left =
+        ids -> ids.stream().filter(id -> !empty.contains(id)).toList();
+    List<List<String>> lists = alternatives().stream().map(left).toList();
+    return allOf.stream().anyMatch(empty::contains) || lists.contains(List.of())
+        ? Optional.empty()
+        : Optional.of(new Target(allOf, List.of(), left.apply(noneOf), lists));
   }
 
   private static <T> List<T> joined(List<T> first, List<T> second) {

@@ -188,7 +188,9 @@ public final class AnswerText {
                   CostText.hasBudget(plan)
                       ? "largest until the money runs out"
                       : grouped(k) + " largest",
-                  (plan.exact() ? "" : "about ") + grouped(comparison.largestReach()),
+                  comparison.largestReach() == 0
+                      ? "no one"
+                      : (plan.exact() ? "" : "about ") + grouped(comparison.largestReach()),
                   isTooClose(plan, comparison.largestReach())
                       ? ", which is too close to tell from the plan"
                       : ""));

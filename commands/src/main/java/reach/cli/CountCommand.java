@@ -6,7 +6,9 @@ import static reach.base.Checks.require;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -58,6 +60,9 @@ public final class CountCommand implements Callable<Integer> {
   /// A priced plan is counted with its cost, unless a pick has lost its price since.
   private boolean keepsSavedPricing = true;
 
+  /// The segments of targets that no longer have a household.
+  private final Set<String> lost = new HashSet<>();
+
   /// That of the command line.
   private Target target = Target.EVERYONE;
 
@@ -77,18 +82,35 @@ public final class CountCommand implements Callable<Integer> {
     try (ReachClient client = connection.open()) {
       List<String> ids = segments.ids(new IdLists(client, question.when()));
       target = question.target(client);
-      try {
-        print(client, plans, ids);
-      } catch (Refusal refusal) {
-        if (refusal.reason() != Reason.UNPRICED_SEGMENTS || question.isPriced()) {
-          throw refusal;
+      while (true) {
+        try {
+          print(client, plans, ids);
+          return 0;
+        } catch (Refusal refusal) {
+          if (!canDoWithout(refusal, plans)) {
+            throw refusal;
+          }
         }
-        Terminal.note("The cost is left out: " + Terminal.printable(refusal.detail()));
-        keepsSavedPricing = false;
-        print(client, plans, ids);
       }
     }
-    return 0;
+  }
+
+  /// Leaves out the prices or the target's segments that saved plans have lost, and says so.
+  private boolean canDoWithout(Refusal refusal, List<SavedPlan> plans) {
+    if (refusal.reason() == Reason.UNPRICED_SEGMENTS && keepsSavedPricing && !question.isPriced()) {
+      Terminal.note("The cost is left out: " + Terminal.printable(refusal.detail()));
+      keepsSavedPricing = false;
+      return true;
+    }
+    if (refusal.reason() != Reason.UNKNOWN_SEGMENTS
+        || plans.isEmpty()
+        || !lost.addAll(refusal.segments())) {
+      return false;
+    }
+    Terminal.note(
+        "A target names %s, which no household is in now."
+            .formatted(Terminal.printable(AnswerText.someOf(refusal.segments()))));
+    return true;
   }
 
   private void print(ReachClient client, List<SavedPlan> plans, List<String> ids) {
@@ -133,9 +155,18 @@ public final class CountCommand implements Callable<Integer> {
   /// Segments on the command line follow a plan's picks, and a target there narrows its own.
   private ReachRequest request(SavedPlan plan, List<String> more) {
     ReachRequest saved = plan.answer().recount();
+    Target standing =
+        saved
+            .target()
+            .without(lost)
+            .orElseThrow(
+                () ->
+                    new Refusal(
+                        Reason.UNKNOWN_SEGMENTS,
+                        "no household is in the target of " + plan.file() + " now"));
     return request(
         Stream.concat(saved.segments().stream(), more.stream()).toList(),
-        saved.target().and(target),
+        standing.and(target),
         keepsSavedPricing ? requireNonNull(plan.answer().question()).pricing() : Pricing.NONE);
   }
 

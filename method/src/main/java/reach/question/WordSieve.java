@@ -8,9 +8,11 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.text.Normalizer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
@@ -40,6 +42,13 @@ public final class WordSieve {
   private static final AtomicReferenceArray<byte @Nullable []> FOLDED =
       new AtomicReferenceArray<>(Character.MIN_SUPPLEMENTARY_CODE_POINT);
 
+  /// The characters of the first plane that normalizing leaves alone, unless one that is not
+  /// follows.
+  private static final BitSet STABLE =
+      IntStream.range(0, Character.MIN_SUPPLEMENTARY_CODE_POINT)
+          .filter(WordSieve::isStable)
+          .collect(BitSet::new, BitSet::set, BitSet::or);
+
   /// Folded, with one character for each byte of their UTF-8.
   private final List<String> words;
 
@@ -66,6 +75,42 @@ public final class WordSieve {
     return Normalizer.normalize(text, Normalizer.Form.NFKC);
   }
 
+  /// In the first plane, only marks and Hangul's jamo join the character before them.
+  private static boolean isStable(int character) {
+    int type = Character.getType(character);
+    return type != Character.NON_SPACING_MARK
+        && type != Character.COMBINING_SPACING_MARK
+        && !Character.UnicodeBlock.HANGUL_JAMO.equals(Character.UnicodeBlock.of(character))
+        && Normalizer.isNormalized(Character.toString(character), Normalizer.Form.NFKC);
+  }
+
+  /// Spares most texts the normalizer, which takes several times as long as the search.
+  private static boolean isSurelyNormal(byte[] text, int from, int to) {
+    for (int at = from; at < to; at++) {
+      if (text[at] < 0) {
+        int length = lengthOf(text[at]);
+        if (!STABLE.get(codePointAt(text, at, length))) {
+          return false;
+        }
+        at += length - 1;
+      }
+    }
+    return true;
+  }
+
+  /// The bytes of a character that is not ASCII, by its first.
+  private static int lengthOf(byte lead) {
+    return Integer.numberOfLeadingZeros(~lead) - 24;
+  }
+
+  private static int codePointAt(byte[] text, int at, int length) {
+    int codePoint = text[at] & (0x7F >> length);
+    for (int i = 1; i < length; i++) {
+      codePoint = codePoint << 6 | (text[at + i] & 0x3F);
+    }
+    return codePoint;
+  }
+
   private static byte[] fold(String text) {
     return text.toLowerCase(Locale.ROOT).toUpperCase(Locale.ROOT).getBytes(UTF_8);
   }
@@ -75,7 +120,7 @@ public final class WordSieve {
     if (isAscii(text, offset, offset + length)) {
       System.arraycopy(text, offset, stretch, size, length);
       size += length;
-    } else if (normalizes) {
+    } else if (normalizes && !isSurelyNormal(text, offset, offset + length)) {
       byte[] normal = normalize(new String(text, offset, length, UTF_8)).getBytes(UTF_8);
       appendFolded(normal, 0, normal.length);
     } else {
@@ -112,16 +157,13 @@ public final class WordSieve {
   /// Leaves ASCII for [#foldAscii].
   private void appendFolded(byte[] text, int from, int to) {
     for (int at = from; at < to; ) {
-      int lead = text[at++];
-      if (lead >= 0) {
-        stretch[size++] = (byte) lead;
+      if (text[at] >= 0) {
+        stretch[size++] = text[at++];
         continue;
       }
-      int following = Integer.numberOfLeadingZeros(~lead) - 25;
-      int codePoint = lead & (0x3F >> following);
-      for (int end = at + following; at < end; at++) {
-        codePoint = codePoint << 6 | (text[at] & 0x3F);
-      }
+      int length = lengthOf(text[at]);
+      int codePoint = codePointAt(text, at, length);
+      at += length;
       for (byte each : folded(codePoint)) {
         stretch[size++] = each;
       }

@@ -64,6 +64,18 @@ class WordSieveTest {
     assertThat(sift(inEveryForm(word), inEveryForm(text))).containsOnly(new RoaringBitmap());
   }
 
+  @Test
+  void everyCharacterThatHasOtherFormsIsFoundInEach() {
+    for (int character = 0; character <= Character.MAX_CODE_POINT; character++) {
+      String text = Character.toString(character);
+      if (!Normalizer.isNormalized(text, Normalizer.Form.NFKD)) {
+        assertThat(sift(List.of(text), inEveryForm(text)).getFirst().getCardinality())
+            .as("U+%04X", character)
+            .isEqualTo(4);
+      }
+    }
+  }
+
   private static List<String> inEveryForm(String text) {
     return Stream.of(Normalizer.Form.values())
         .map(form -> Normalizer.normalize(text, form))

@@ -51,6 +51,17 @@ class SavedPlansIT extends WithCluster {
       assertThat(launch("count", "--plan", first, "--plan", second).succeeded())
           .containsPattern(
               "In both plans +90\nOnly in .*first.json +40\nOnly in .*second.json +50");
+
+      client.ingest(("segment,household\n" + rows("old", 0, 10)).getBytes(UTF_8));
+      Path outside = save("outside.json", "--candidate a/1 --none-of old");
+      Path inside = save("inside.json", "--candidate a/1 --any-of old");
+      client.deleteSegments(new Selection(List.of(), List.of("old")));
+      Outcome recounted = launch("count", "--plan", outside);
+      assertThat(recounted.succeeded()).contains("Reach: 100 ");
+      assertThat(recounted.err()).contains("\"old\", which no household is in now");
+      assertThat(launch("count", "--plan", inside).err())
+          .contains("no household is in the target of");
+      assertThat(launch("count", "--plan", outside, "--none-of", "typo").exit()).isEqualTo(1);
     }
     assertThat(launch("count", "a/1", "a/3").err()).contains("a/3");
     assertThat(launch("count", "a/1", "a/3", "--skip-unknown").succeeded()).contains("Reach: 100 ");

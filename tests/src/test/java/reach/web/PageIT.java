@@ -1076,6 +1076,8 @@ class PageIT {
         "async (url, init) => Response.json({...await (await realFetch(url, init)).json(), exact: false})");
     choose("#compare", saved);
     browser.awaitText("#overlap", "This plan 1 ≈101");
+    assertThat(browser.texts("#overlap tbody tr"))
+        .contains("written.json 1 ≈101", "Only in this plan 0 ≈0");
 
     browser.intercept(
         "v1/reach",
