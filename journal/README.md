@@ -14,6 +14,7 @@ then. [The manual](../README.md#documentation) describes it as it is. [Bugs](#bu
 | Interfaces | [loading](loading.md), [stray lines](stray-lines.md), [folders and formats](folders-and-formats.md), [the Kafka consumer](kafka-consumer.md), [reading batches](csv-parsing.md), [unmatched names](unmatched-and-cluster-names.md), [running nodes](running-nodes.md), [loading from S3](loading-from-s3.md), [tokens for teams](team-tokens.md), [Kubernetes](kubernetes.md) |
 | Testing | [fault tests](fault-tests.md), [simulation](simulation.md), [the workload](workload.md), [the test of work](test-of-work.md), [bands](bands-in-the-benchmark.md) |
 | The code | [the server's size](server-size.md) |
+| 0.9.0 | [holding expiry when the date jumps](date-jumps.md), [one form for each length of digest](digest-forms.md), [counting failure domains](failure-domains.md), [inputs whose bytes have two readings](inputs-with-two-readings.md), [several selections, and words in any Unicode form](several-selections.md) |
 | Past figures | [the baseline](00-baseline.md), [going up in size](scale.md), [0.3.0](figures-0.3.0.md), [0.5.0 and 0.6.0](figures-0.5.0-and-0.6.0.md), [on the way to 0.7.0](figures-0.7.0.md), [what the fixes of 0.8.0 cost](figures-0.8.0.md), [one dense replica](figures-of-one-dense-replica.md), [many machines, up to 0.5.0](figures-on-many-machines-0.5.0.md) |
 
 Older entries use words that the code has since dropped:
@@ -31,7 +32,7 @@ Older entries use words that the code has since dropped:
 
 ## Bugs
 
-Each entry records one bug: who found it, how it showed, its cause, its fix and its test. [The known issues](../README.md#known-issues) list what is still open.
+Each entry records one bug: who found it, how it showed, its cause, its fix and its test. [The known issues](../docs/known-issues.md) list what is still open.
 
 ### Plans
 
@@ -491,3 +492,21 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A node that could not write `members/` took a vote, and never started again](bugs/vote-for-a-node-that-cannot-keep-it.md)
 - [Rules that waited for room went on five minutes apart](bugs/waiting-rules-share-a-timer.md)
 - [A wide Parquet file was fetched from S3 once for each column of text](bugs/wide-parquet-is-fetched-for-each-column.md)
+
+### Fixed for 0.9.0
+
+- [Two harmed copies replaced the sound one, and nothing said so](bugs/a-sound-copy-loses-in-silence.md)
+- [A database's backslash escapes became part of the IDs](bugs/backslash-escapes-become-part-of-ids.md)
+- [A budget's plan that reached 72% of its target had a floor of 39%](bugs/budget-floor-ignores-the-target.md)
+- [The commands for loading said too little, or the wrong thing](bugs/commands-say-too-little.md)
+- [The loss of one failure domain took an acknowledged batch](bugs/copies-in-one-domain.md)
+- [On Kubernetes, all three copies could be in one zone](bugs/copies-in-one-zone.md)
+- [Clocks that jumped ahead expired pairs for good](bugs/fast-clocks-expire-pairs.md)
+- [A segment whose due pairs did not fit the disks never expired](bugs/giant-segment-never-expires.md)
+- [The Kafka consumer skipped a whole topic that it could not read](bugs/kafka-consumer-skips-what-it-cannot-read.md)
+- [Among small like segments, a plan with a target got 86% of greedy](bugs/lucky-picks-rule-out-larger-segments.md)
+- [Ordinary columns stopped a load](bugs/ordinary-columns-stop-a-load.md)
+- [The page misled about saved plans and estimates](bugs/page-misleads-about-saved-plans-and-estimates.md)
+- [A load from S3 gave up on a wrong clock, and waited on a bad certificate](bugs/s3-repeats-the-wrong-failures.md)
+- [Three ways in which a token gave more than it should](bugs/tokens-outlive-and-leak.md)
+- [Words missed a name with decomposed accents](bugs/words-miss-decomposed-accents.md)
