@@ -36,7 +36,6 @@ import reach.manifest.ManifestReader;
 import reach.manifest.Restore;
 import reach.runtime.Parallel;
 import reach.runtime.Timing;
-import reach.wire.FormatLevel;
 
 /// Saves one snapshot: every group's files from one of its replicas, then the names, then the list.
 /// Each part is [read back][ReadBack] before the next names it.
@@ -140,7 +139,6 @@ final class ClusterBackup {
     job.report("saving the segments' names");
     var writer =
         new ChunkWriter(archive, generation, previous.map(Backup::pages).orElse(List.of()));
-    boolean raised = FormatLevel.current() >= FormatLevel.SECOND;
     var forgotten =
         new ForgottenErasures(
             archive,
@@ -149,9 +147,7 @@ final class ClusterBackup {
             other -> ask(new Command.FindAncestor(other)) > 0,
             newPlace);
     ForgottenErasures.Carried carried =
-        raised
-            ? blamingPrunes(() -> forgotten.carry(saved, now.digests(), writer))
-            : new ForgottenErasures.Carried(List.of(), now.digests());
+        blamingPrunes(() -> forgotten.carry(saved, now.digests(), writer));
     List<Chunk> names = blamingPrunes(() -> saveNames(writer, carried.pages()));
 
     var _ = job.insist(node.manifest()::head);
@@ -163,7 +159,7 @@ final class ClusterBackup {
     ManifestReader.ActiveSpec active = head.specAt(snapshot);
     var backup =
         new Backup(
-            raised ? Backup.FORMAT : Backup.FORMAT_OF_FIRST_LEVEL,
+            Backup.FORMAT,
             cluster,
             snapshot,
             active.number(),
@@ -174,9 +170,9 @@ final class ClusterBackup {
             null,
             carried.digests(),
             now.rules(),
-            raised ? now.pinSeconds() : null,
+            now.pinSeconds(),
             carried.pages());
-    notes.note(snapshot, backup.digest());
+    notes.note(backup.digest());
     Optional<String> replaced = newestDigest();
     ListName list = archive.finish(backup, generation, abandoned, takeOver);
     folderNotes

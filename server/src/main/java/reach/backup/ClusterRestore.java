@@ -31,7 +31,6 @@ import reach.manifest.client.ManifestClient;
 import reach.runtime.Scheduler;
 import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
-import reach.wire.FormatLevel;
 
 /// Fills an empty cluster from a backup: the spec, the erasures of later backups, the names, each
 /// saved group, and last any erasures that the place has got meanwhile. The manifest notes the
@@ -84,13 +83,6 @@ final class ClusterRestore {
     Set<String> erasures = later.check(job::check);
     List<ExpiryRule> replaced =
         expiry().rules().stream().filter(rule -> !backup.expiryRules().contains(rule)).toList();
-    boolean raised = FormatLevel.current() >= FormatLevel.SECOND;
-    if (backup.format() > Backup.FORMAT_OF_FIRST_LEVEL && !raised) {
-      throw new Refusal(
-          Reason.CONFLICT,
-          "the backup has newer formats than this cluster; run `reach upgrade` first");
-    }
-    var _ = later.digests();
     Restore restore = begin();
     if (restore.whole()
         && !erasures.isEmpty()
@@ -103,8 +95,7 @@ final class ClusterRestore {
     try {
       if (!restore.whole()) {
         if (!restore.counted()) {
-          // A gateway on 0.7.0 may have to finish it, and demands every pair.
-          addPairs(restore, raised && !erasures.isEmpty());
+          addPairs(restore, !erasures.isEmpty());
         }
         Set<String> taken = later.forEach(newer -> addErasures(newer, restore.origin()));
         submit(() -> new Command.AdvanceRestore(restore.origin(), note(taken)));

@@ -3,9 +3,6 @@ package reach.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.archive.ListName;
 import reach.manifest.Command;
 import reach.manifest.Configs;
@@ -13,7 +10,6 @@ import reach.manifest.Envelope;
 import reach.manifest.Outcome;
 import reach.manifest.machine.ManifestMachine;
 import reach.runtime.Versioned;
-import reach.wire.FormatLevel;
 
 class BackupNotesTest {
   private static final ListName LOST = new ListName(1, 5, "a", 1, "1".repeat(16));
@@ -27,48 +23,36 @@ class BackupNotesTest {
     return Versioned.read(outcome, Outcome.class).number();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {FormatLevel.FIRST, FormatLevel.SECOND})
-  void anotherBackupWithTheSameNumberDoesNotHideARollBack(int level) {
-    FormatLevel.learn(level);
+  @Test
+  void anotherBackupWithTheSameNumberDoesNotHideARollBack() {
     byte[] image = machine.save();
-    notes.note(5, LOST.digest());
+    notes.note(LOST.digest());
     assertThat(notes.remembers(LOST)).isTrue();
 
     machine.restore(image);
-    notes.note(5, ELSEWHERE.digest());
+    notes.note(ELSEWHERE.digest());
     assertThat(notes.remembers(LOST)).isFalse();
     assertThat(notes.remembers(ELSEWHERE)).isTrue();
   }
 
   @Test
-  void duringAnUpgradeEachReleaseKnowsTheOthersBackups() {
+  void aNumberThatAnEarlierReleaseNotedStandsForItsBackupUnlessItIsMarked() {
     apply(new Command.NoteBackup(5));
-    notes.note(5, ELSEWHERE.digest());
-    notes.note(6, ELSEWHERE.digest());
     assertThat(notes.remembers(LOST)).isTrue();
-    assertThat(apply(new Command.FindBackup(6))).isOne();
+    apply(new Command.NoteBackup(~5));
+    assertThat(notes.remembers(LOST)).isFalse();
   }
 
   @Test
   void aFullCatalogForgetsItsOldestBackupAndNotTheNewest() {
     apply(new Command.Found("a"));
-    FormatLevel.learn(FormatLevel.SECOND);
     for (long snapshot = 10; snapshot < 100_010; snapshot++) {
       apply(new Command.NoteBackup(snapshot));
     }
-    notes.note(5, LOST.digest());
+    notes.note(LOST.digest());
     machine.restore(machine.save());
-    notes.note(5, ELSEWHERE.digest());
+    notes.note(ELSEWHERE.digest());
     assertThat(notes.remembers(LOST)).isTrue();
     assertThat(apply(new Command.FindBackup(10))).isZero();
-  }
-
-  @Test
-  @ExpectedToFail("Release 0.7.0 notes only the number, which the catalog has already")
-  void theOlderReleasesBackupOfASnapshotThatThisOneSavedFirstIsNoRollBack() {
-    notes.note(5, ELSEWHERE.digest());
-    apply(new Command.NoteBackup(5));
-    assertThat(notes.remembers(LOST)).isTrue();
   }
 }

@@ -49,9 +49,6 @@ public record Backup(
   /// 1 has no generations, no pages of erasures, nothing of other clusters and no cases of digests.
   public static final int FORMAT = 4;
 
-  /// What a cluster writes at [reach.wire.FormatLevel#FIRST].
-  public static final int FORMAT_OF_FIRST_LEVEL = 3;
-
   private static final int CHECKSUM_LINE = 65;
 
   public Backup {
@@ -93,6 +90,11 @@ public record Backup(
   /// Whether its groups have [pages of erasures][SavedErasures]. If not, only their stores tell.
   public boolean listsErasures() {
     return format > 1;
+  }
+
+  /// Whether it has all that its cluster had [forgotten][ForgottenErasures].
+  boolean carriesErasures() {
+    return format > 3;
   }
 
   List<ListName> unreplacedAmong(List<ListName> lists) {

@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import reach.api.DigestSettings;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.wire.FormatLevel;
 
 /// The erasures that a place knows of from after one of its backups. Every later backup counts,
 /// since a cluster that was rolled back has forgotten some. So does one that has since gone from
@@ -53,7 +52,7 @@ public final class LaterErasures {
       throw archive.missing(restored.path());
     }
     own = archive.readEither(restored);
-    if (own.format() <= Backup.FORMAT_OF_FIRST_LEVEL) {
+    if (!own.carriesErasures()) {
       // It carries none, so the last list of each series that its cluster has abandoned must tell.
       Map<Long, ListName> abandoned = new HashMap<>();
       lists.stream()
@@ -75,13 +74,7 @@ public final class LaterErasures {
   }
 
   /// The backup's settings, marked if any erasure that was read came from another case of digests.
-  /// It refuses if the cluster cannot store that mark yet.
   public DigestSettings digests() {
-    if (otherCase && FormatLevel.current() < FormatLevel.SECOND) {
-      throw new Refusal(
-          Reason.CONFLICT,
-          "households that were erased in another case of digests could come back; run `reach upgrade` first");
-    }
     return otherCase ? own.digests().asRefolded() : own.digests();
   }
 

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.DigestSettings;
 import reach.base.Json;
-import reach.wire.FormatLevel;
 import tools.jackson.databind.node.ObjectNode;
 
 class LaterErasuresTest {
@@ -134,8 +133,6 @@ class LaterErasuresTest {
     archive.finish(
         Json.read(Json.write(json), Backup.class), BackupGeneration.join(archive), 0, false);
     later.check(() -> {});
-    assertThatThrownBy(later::digests).hasMessageContaining("`reach upgrade` first");
-    FormatLevel.learn(FormatLevel.SECOND);
     assertThat(later.digests().refolded()).isTrue();
     assertThat(
             carried(new ForgottenErasures(archive, "a", 1, _ -> false, false)).digests().refolded())
