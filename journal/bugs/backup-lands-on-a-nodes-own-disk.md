@@ -18,7 +18,7 @@ If every node lacks the mount, as on one machine, they all see one bare folder a
 - A mount that `/etc/fstab` names through a link was missed. `KnownMountsTest.theListMayNameItThroughALink` shows it.
 - The writer could first read its own part only if the layout had no other shard node or gateway, dead or alive. So with one shard node, one dead gateway failed every backup to a folder with `no other node could read back`. The only shard node is asked last, after the gateways. With a second shard node, the writer is never asked. `ReadBackTest` shows both.
 
-**What is left.** If the only shard node lacks a mount that it has never seen while every other gateway is down, it is like a cluster of one node. If every node lacks the mount and the coordinating gateway has never seen it and does not list it, nothing tells the folder from a place that is meant to be local. The two are the same input, so `aMountThatIsNeitherListedNorSeenIsMissed` stays expected to fail.
+**What is left.** If the only shard node lacks a mount that it has never seen while every other gateway is down, it is like a cluster of one node. A first backup with the mount away on every node has [its own entry](first-backup-under-an-absent-mount.md).
 
 **Cost.** Each backup reads its whole size from the place once more. A backup to a folder needs a second shard node or gateway to be up if the cluster has several shard nodes, and waits a minute for one. A mount that is given up for good needs one `--take-over` on each coordinating gateway. A prune that drops a backup reads the newest.
 

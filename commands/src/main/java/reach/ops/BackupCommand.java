@@ -34,8 +34,7 @@ public final class BackupCommand implements Runnable {
 
   @Option(
       names = "--new-place",
-      description =
-          "Use a folder that has lost this cluster's earlier backups, or the mount that they went to. Needed once.")
+      description = "Use a folder that looks as if its mount were away. Needed once.")
   private boolean newPlace;
 
   @Option(names = BackupOrder.PLAIN_OPTION, description = BackupOrder.PLAIN)

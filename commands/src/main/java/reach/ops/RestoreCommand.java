@@ -78,7 +78,8 @@ public final class RestoreCommand implements Runnable {
             rule.get("days"), rule.get("prefix"));
       }
       restored.path("warnings").forEach(warning -> out.println(warning.asString()));
-      out.println("Send again every change that was made after the backup, erasures above all.");
+      out.println(
+          "Send again every change that was made after the backup, erasures above all. A backup holds no tokens, so issue them again with `reach token`.");
     }
   }
 }

@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
@@ -74,7 +73,6 @@ final class ClusterBackup {
     takeOver = order.insist();
     newPlace = order.newPlace();
     groups = node.host().config().sharding().groups();
-    var _ = job.insist(_ -> Uncheck.get(node.earlierMounts()::run));
     var _ = checkMount();
     generation = BackupGeneration.join(archive);
     // From here on, the generation goes away with the mount.
@@ -87,7 +85,7 @@ final class ClusterBackup {
     }
     try {
       return Optional.of(
-          KnownMounts.ofThisMachine(this::firstRemembered, node.host().name())
+          KnownMounts.ofThisMachine(this::firstRemembered, node.host().config())
               .check(Path.of(location.place()).normalize(), newestDigest(), newPlace));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

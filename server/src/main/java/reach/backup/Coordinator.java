@@ -32,7 +32,6 @@ public final class Coordinator {
       ManifestClient manifest,
       Dictionary dictionary,
       Queries queries,
-      EarlierMounts earlierMounts,
       Supplier<Optional<String>> history) {
     /// Learns every name that was committed before this call.
     void syncNames(Job job) {

@@ -16,8 +16,10 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.NodeConfig;
 
 /// Tells a place from the bare folder under its mount. If the mount is away on every node, as it is
 /// when they share a machine, all see the same folder, and reading back finds nothing wrong.
@@ -26,13 +28,13 @@ import reach.base.Refusal;
 /// @param gateway the name of this node
 /// @param table the system's list of mounts, which only Linux has
 /// @param planned the system's list of the mounts that it should have
-/// @param root a folder on the machine's own disk
+/// @param ownFolders folders on the machine's own disks
 record KnownMounts(
     Function<List<String>, Optional<String>> remembered,
     String gateway,
     Path table,
     Path planned,
-    Path root) {
+    List<Path> ownFolders) {
   private static final Pattern OCTAL = Pattern.compile("\\\\[0-3][0-7]{2}");
 
   /// These begin the catalog's notes, and a path follows.
@@ -41,7 +43,7 @@ record KnownMounts(
   private static final String PLACE = "place ";
 
   /// A hash of a mount's path follows this, since release 0.6.0 kept no more.
-  static final String HASHED = "hashed mount ";
+  private static final String HASHED = "hashed mount ";
 
   /// What the catalog should remember and forget once the backup is finished.
   ///
@@ -62,9 +64,13 @@ record KnownMounts(
   }
 
   static KnownMounts ofThisMachine(
-      Function<List<String>, Optional<String>> remembered, String gateway) {
+      Function<List<String>, Optional<String>> remembered, NodeConfig config) {
     return new KnownMounts(
-        remembered, gateway, Path.of("/proc/self/mounts"), Path.of("/etc/fstab"), Path.of("/"));
+        remembered,
+        config.self().name(),
+        Path.of("/proc/self/mounts"),
+        Path.of("/etc/fstab"),
+        List.of(Path.of("/"), config.data()));
   }
 
   /// Refuses if the place seems to have lost its mount.
@@ -94,7 +100,8 @@ record KnownMounts(
     if (!mounted.isEmpty()) {
       requireListedMounts(place, real, bare);
     }
-    boolean ownDisk = device(existingPart(real)).equals(device(root));
+    Path existing = existingPart(real);
+    boolean ownDisk = isOnOwnDisk(existing);
     for (String point : absent) {
       if (remembersAny(notesOf(point))) {
         // Another gateway may mount the same share at another depth. Then the newest backup here is
@@ -111,6 +118,13 @@ record KnownMounts(
       throw refusal(
           place
               + " has no backup, though this cluster has made one there, so perhaps it is not mounted",
+          place);
+    }
+    // Nothing else is left of a mount that was never seen.
+    if (ownDisk && bare.contains(existing.toString()) && PathUtils.isEmptyDirectory(existing)) {
+      throw refusal(
+          existing
+              + " is an empty folder on the node's own disk, like a mount point that is not mounted",
           place);
     }
     return new Notes(noted, List.of(), mounts);
@@ -154,6 +168,15 @@ record KnownMounts(
                 .formatted(point, planned));
       }
     }
+  }
+
+  private boolean isOnOwnDisk(Path folder) throws IOException {
+    for (Path own : ownFolders) {
+      if (device(folder).equals(device(own))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Object device(Path path) throws IOException {

@@ -7,12 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KnownMountsTest {
   private static final String ROOT = "/dev/root / ext4 rw 0 0\n";
@@ -65,7 +65,7 @@ class KnownMountsTest {
                 gateway,
                 table,
                 fstab,
-                ownDisk)
+                List.of(ELSEWHERE, ownDisk))
             .check(place, newest, newPlace)
             .after(newest, "b" + ++backups);
     notes.forgotten().forEach(catalog::remove);
@@ -91,12 +91,15 @@ class KnownMountsTest {
 
     unmount();
     backUp(place, true, true);
+    Files.createDirectory(place);
+    Files.createDirectory(place.resolve("backups"));
     backUp(place, false, false);
     backUpToEmpty(share.resolve("other"));
   }
 
   @Test
   void aFolderOnTheMachinesOwnDiskThatHasLostItsBackupsMustBeDeclaredNew() throws IOException {
+    Files.createFile(share.resolve("other"));
     backUpToEmpty(share);
     backUp(share, false, false);
     assertThatThrownBy(() -> backUpToEmpty(share))
@@ -180,9 +183,27 @@ class KnownMountsTest {
   }
 
   @Test
-  @ExpectedToFail("It is the same input as a first backup that is meant to be local")
-  void aFirstBackupToAMountThatIsAbsentAndUnlistedIsRefused() {
-    assertThatThrownBy(() -> backUpToEmpty(share)).hasMessageContaining("not mounted");
+  void aFirstBackupToAMountThatIsAbsentAndUnlistedIsRefused() throws IOException {
+    for (Path place : List.of(share, share.resolve("reach"), share.resolve("reach/2027"))) {
+      assertThatThrownBy(() -> backUpToEmpty(place))
+          .hasMessageContainingAll(share.toString(), "not mounted", "--new-place");
+    }
+    mount(share);
+    backUpToEmpty(share.resolve("reach"));
+  }
+
+  @Test
+  void aFirstBackupNeedsNoFlagUnlessItsFolderLooksLikeAMountPoint() throws IOException {
+    backUpToEmpty(temp.resolve("local"));
+    mount(temp);
+    backUpToEmpty(share);
+  }
+
+  @Test
+  void anEmptyMountOfTheMachinesOwnDiskIsThere() throws IOException {
+    mount(share);
+    ownDisk = temp;
+    backUpToEmpty(share);
   }
 
   @Test

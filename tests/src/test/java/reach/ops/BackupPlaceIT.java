@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -39,6 +38,8 @@ class BackupPlaceIT extends WithCluster {
     up("--port", TestPorts.reserve(), "--nodes", 3, "--groups", 1).succeeded();
     ingest("a");
     Path share = Files.createDirectory(temp.resolve("share"));
+    // An empty one would look like a bare mount point.
+    Files.createFile(share.resolve("other"));
     Files.createSymbolicLink(node(1).resolve("mount"), share);
     // n0 then both coordinates and saves the group.
     kill(2);
@@ -262,17 +263,13 @@ class BackupPlaceIT extends WithCluster {
   }
 
   @Test
-  void aMountThatOnlyAnEarlierReleaseNotedIsMissed() throws Exception {
+  void aFirstBackupUnderAnAbsentMountIsRefused() throws Exception {
     Path point = Files.createDirectory(temp.resolve("share")).toRealPath();
     up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
-    down();
-    Path notes = Files.createDirectory(data(0).resolve("backup-mounts"));
-    Files.createFile(
-        notes.resolve(UUID.nameUUIDFromBytes(point.toString().getBytes(UTF_8)).toString()));
-    up().succeeded();
 
     Path place = point.resolve("reach");
-    assertThat(run("backup", "--to", place).err()).contains(point + " is not mounted");
+    assertThat(run("backup", "--to", place).err()).contains(point.toString(), "is not mounted");
+    assertThat(point).isEmptyDirectory();
     run("backup", "--to", place, "--new-place").succeeded();
     run("backup", "--to", place).succeeded();
   }
