@@ -89,6 +89,13 @@ groups:
         annotations:
           summary: Pairs that are due to expire have waited for 12 hours, or a gateway's clock is ahead.
 
+      - alert: ReachErasuresUnsaved
+        expr: max by (job) (reach_erasures_unsaved) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A place of backups lacks erasures, which a restore would undo. `reach status` names it.
+
       - alert: ReachNodeDown
         expr: up == 0 and on (job) (last_over_time(reach_version[1d]) or ALERTS{alertname="ReachNodeDown"})
         for: 2m

@@ -1,11 +1,9 @@
-# A restore undoes erasures made after the last backup
+# A restore undid erasures made after the last backup
 
-**Found by** a reading of the manual, which admits it.
-
-**How it showed.** Back up, erase, lose the cluster, and restore. The household is back.
+**How it showed.** Back up, erase, lose the cluster, and restore. The household was back.
 
 **Cause.** The erasure was only on the lost cluster's disks.
 
-**Why it stays.** The place has the same bytes whether or not the erasure happened, so no restore can tell. Each erasure would have to be written to the place before it is acknowledged. The nodes keep no keys for a place, and erasures would then fail whenever it is away.
+**Fix.** Gateways [write erasures to the backups' places](../erasures-in-the-place.md), and a restore takes them. It was first thought to have no fix, since erasures would have to fail whenever the place is away. They need not: the answer says whether the erasure is saved.
 
-**Test.** `ErasureAfterBackupIT`, which is expected to fail.
+**Tests.** `ErasureAfterBackupIT`, `ErasureLogTest`, `BackupPlacesTest`, `ErasedPagesTest` and `AttemptsTest`.

@@ -12,9 +12,12 @@ import org.jspecify.annotations.Nullable;
 /// @param erasedBefore how many were erased already, which says nothing of their form.
 /// @param inOtherEncoding how many are digests that still have pairs in Base64 and were given in
 ///   hexadecimal, or the reverse. It is null in place of 0. Only release 0.8.0 leaves any.
+/// @param savedForRestore whether every place of the cluster's backups has it, so that a restore
+///   keeps the households out. It is null if there is no such place.
 public record Erasure(
     String erasure,
     long snapshot,
     @Nullable Integer found,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer erasedBefore,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer inOtherEncoding) {}
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer inOtherEncoding,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean savedForRestore) {}

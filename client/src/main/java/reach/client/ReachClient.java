@@ -29,6 +29,7 @@ import reach.api.DigestCase;
 import reach.api.DigestForm;
 import reach.api.DigestSettings;
 import reach.api.Erasure;
+import reach.api.ErasureStatus;
 import reach.api.ExpiryRule;
 import reach.api.FormSetting;
 import reach.api.IssuedToken;
@@ -93,8 +94,6 @@ public final class ReachClient implements AutoCloseable {
   record Upgraded(int level) {}
 
   record Tokens(List<IssuedToken> tokens) {}
-
-  record Purge(boolean purged) {}
 
   private final Failover failover;
 
@@ -356,7 +355,12 @@ public final class ReachClient implements AutoCloseable {
 
   /// Whether no disk of the cluster holds the pairs of this erasure, or of an earlier one.
   public boolean isPurged(String erasure) {
-    return get("/v1/erasures/" + encode(erasure), Purge.class).purged();
+    return erasureStatus(erasure).purged();
+  }
+
+  /// The same, and which places of backups have those erasures.
+  public ErasureStatus erasureStatus(String erasure) {
+    return get("/v1/erasures/" + encode(erasure), ErasureStatus.class);
   }
 
   /// Makes pairs count for 1 to 180 days in the segments under a prefix, or ends that rule with 0.

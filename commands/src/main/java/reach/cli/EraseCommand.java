@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
 import reach.api.Erasure;
+import reach.api.ErasureStatus;
 import reach.api.IdLimits;
 import reach.base.DigestCases;
 import reach.base.IdRules;
@@ -95,7 +96,7 @@ public final class EraseCommand implements Callable<Integer> {
               "name the files of households, or give --status");
           try (ReachClient client = connection.open()) {
             if (status != null) {
-              return report(client.isPurged(status));
+              return report(client.erasureStatus(status));
             }
             try (var before = new SnapshotBefore(client::snapshot);
                 toRecount) {
@@ -130,6 +131,7 @@ public final class EraseCommand implements Callable<Integer> {
         "Erased %s. %s Snapshot %d no longer holds them."
             .formatted(
                 AnswerText.count(report.pairs(), "household"), before.tell(), erasure.snapshot()));
+    Terminal.result(savedText(erasure.savedForRestore()));
     int exitCode = reportFound(client);
     Terminal.result(
         "To see when they have left the disks, replace the files with --status "
@@ -249,7 +251,19 @@ public final class EraseCommand implements Callable<Integer> {
     inOtherEncoding.addAndGet(requireNonNullElse(erasure.inOtherEncoding(), 0));
   }
 
-  private static int report(boolean purged) {
+  private static String savedText(@Nullable Boolean saved) {
+    if (saved == null) {
+      return "Not saved for a restore until this cluster's next backup.";
+    }
+    return saved
+        ? "Saved with the backups, so a restore keeps them out."
+        : "Not saved with the backups yet, so a restore could bring them back. The cluster keeps trying, and --status names the place.";
+  }
+
+  private static int report(ErasureStatus erasure) {
+    erasure.savedIn().forEach(place -> Terminal.result("Saved in " + place + "."));
+    erasure.notSavedIn().forEach(place -> Terminal.result("Not saved yet in " + place + "."));
+    boolean purged = erasure.purged();
     Terminal.result(
         purged
             ? "Purged: no disk of the cluster holds their pairs."

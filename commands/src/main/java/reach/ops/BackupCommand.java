@@ -2,6 +2,7 @@ package reach.ops;
 
 import static reach.base.Words.grouped;
 
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,7 +18,8 @@ import tools.jackson.databind.JsonNode;
     name = "backup",
     description = {
       "Saves one snapshot of a running cluster. Needs an operator's token.",
-      "Only what the place lacks is sent. Stopping this command stops the backup."
+      "Only what the place lacks is sent. Stopping this command stops the backup.",
+      "Later erasures are written to the place as they come."
     })
 public final class BackupCommand implements Runnable {
   @Spec private CommandSpec spec;
@@ -37,12 +39,21 @@ public final class BackupCommand implements Runnable {
       description = "Use a folder that looks as if its mount were away. Needed once.")
   private boolean newPlace;
 
+  @Option(
+      names = "--forget",
+      description = "Make no backup, and write no more erasures to the place, which is given up.")
+  private boolean forget;
+
   @Option(names = BackupOrder.PLAIN_OPTION, description = BackupOrder.PLAIN)
   private boolean unencrypted;
 
   @Override
   public void run() {
     CommandLine command = spec.commandLine();
+    if (forget) {
+      forget(command);
+      return;
+    }
     var order = BackupOrder.of(place, System.getenv());
     if (!unencrypted) {
       BackupOrder.requirePrivate(place, connection.urls());
@@ -63,6 +74,20 @@ public final class BackupCommand implements Runnable {
               grouped(backup.get("pairs").asLong()),
               grouped(backup.get("bytes").asLong()),
               grouped(backup.get("sent_bytes").asLong()));
+      backup.path("warnings").forEach(warning -> command.getOut().println(warning.asString()));
+    }
+  }
+
+  private void forget(CommandLine command) {
+    try (ReachClient client = connection.open()) {
+      JsonNode left =
+          BackupOrder.await(client, "/v1/backups", BackupOrder.forgetting(place), command.getErr());
+      List<String> places = left.get("places").valueStream().map(JsonNode::asString).toList();
+      command
+          .getOut()
+          .printf(
+              "Erasures now go to %s.%n",
+              places.isEmpty() ? "no place" : String.join(", ", places));
     }
   }
 }

@@ -44,6 +44,11 @@ final class BackupOrder {
     return body;
   }
 
+  /// The body that gives a place up, which needs no keys.
+  static Map<String, Object> forgetting(String place) {
+    return Map.of("id", UUID.randomUUID().toString(), "place", absolute(place), "forget", true);
+  }
+
   /// Refuses to send S3 keys where others on the network could read them.
   static void requirePrivate(String place, List<URI> gateways) {
     for (URI gateway : gateways) {

@@ -40,6 +40,13 @@ public final class PruneCommand implements Runnable {
           .printf(
               "Deleted %s backups and %s chunks. The place now has the snapshots %s.%n",
               grouped(result.deletedBackups()), grouped(result.deletedChunks()), result.kept());
+      for (String cause : result.unreadableErasures()) {
+        spec.commandLine()
+            .getErr()
+            .printf(
+                "Restores will stop at erasures that cannot be read: %s. Put that file back, or back up and then delete both of its copies.%n",
+                cause);
+      }
       for (ListName list : result.unreplaced()) {
         spec.commandLine()
             .getOut()

@@ -42,7 +42,7 @@ public final class RestoreCommand implements Runnable {
 
   @Option(
       names = "--skip-unreadable-erasures",
-      description = "Go on even if a later backup's erasures cannot be read, and so are undone.")
+      description = "Go on even if later erasures cannot be read, and so are undone.")
   private boolean skipErasures;
 
   @Option(names = BackupOrder.PLAIN_OPTION, description = BackupOrder.PLAIN)
@@ -79,7 +79,7 @@ public final class RestoreCommand implements Runnable {
       }
       restored.path("warnings").forEach(warning -> out.println(warning.asString()));
       out.println(
-          "Send again every change that was made after the backup, erasures above all. A backup holds no tokens, so issue them again with `reach token`.");
+          "Send again every change that was made after the backup, and any erasure that was not saved in this place. A backup holds no tokens, so issue them again with `reach token`. Then back up, so that new erasures are saved.");
     }
   }
 }

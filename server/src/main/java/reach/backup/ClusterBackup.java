@@ -1,5 +1,6 @@
 package reach.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -7,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -30,11 +33,14 @@ import reach.archive.Succession;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
+import reach.io.s3.S3Access;
+import reach.manifest.BackupPlaces;
 import reach.manifest.Command;
 import reach.manifest.ManifestReader;
 import reach.manifest.Restore;
 import reach.runtime.Parallel;
 import reach.runtime.Timing;
+import reach.wire.FormatLevel;
 
 /// Saves one snapshot: every group's files from one of its replicas, then the names, then the list.
 /// Each part is [read back][ReadBack] before the next names it.
@@ -49,7 +55,14 @@ final class ClusterBackup {
 
   /// @param bytes the size of the backup
   /// @param sentBytes how much of it the place lacked
-  record Result(long snapshot, String cluster, long pairs, long bytes, long sentBytes) {}
+  /// @param warnings name the places that erasures are no longer written to
+  record Result(
+      long snapshot,
+      String cluster,
+      long pairs,
+      long bytes,
+      long sentBytes,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {}
 
   private final Coordinator.Context node;
   private final Location location;
@@ -61,6 +74,7 @@ final class ClusterBackup {
   private final int groups;
   private final BackupGeneration generation;
   private final RoaringBitmap used = new RoaringBitmap();
+  private final Map<Integer, BackupPlaces.Prefix> erased = new ConcurrentHashMap<>();
   private final AtomicInteger savedGroups = new AtomicInteger();
   private final AtomicLong sentBytes = new AtomicLong();
   private volatile boolean failed;
@@ -120,6 +134,9 @@ final class ClusterBackup {
     Restore.requireWhole(node.manifest().layout().view().restore());
     String cluster = clusterName();
     var start = new Succession(archive, cluster);
+    int level = node.manifest().layout().view().level();
+    // Read before the snapshot, which so has all the erasures that this counts.
+    BackupPlaces places = job.insist(node.manifest()::backupPlaces);
     // Read after the lists, so that only a roll-back can put it behind one of them.
     Moment now =
         job.insist(deadline -> Moment.read(node.manifest(), node.host().config(), deadline));
@@ -157,7 +174,7 @@ final class ClusterBackup {
     ManifestReader.ActiveSpec active = head.specAt(snapshot);
     var backup =
         new Backup(
-            Backup.FORMAT,
+            Backup.formatAt(level),
             cluster,
             snapshot,
             active.number(),
@@ -177,9 +194,50 @@ final class ClusterBackup {
         .map(before -> before.after(replaced, list.digest()))
         .ifPresent(after -> ask(new Command.NoteBackupFolders(after.noted(), after.forgotten())));
     readBackOwn(List.of(), list);
+    List<String> warnings = level >= FormatLevel.THIRD ? adoptPlace(list, places) : List.of();
     LOG.info("Backed up {} to {}", list.id(), location.place());
     return new Result(
-        snapshot, cluster, backup.pairs(), backup.bytes(), sentBytes.get() + writer.sentBytes());
+        snapshot,
+        cluster,
+        backup.pairs(),
+        backup.bytes(),
+        sentBytes.get() + writer.sentBytes(),
+        warnings);
+  }
+
+  /// Has later erasures written to the place, beginning with those that came during the backup.
+  ///
+  /// @param before how the places stood before its snapshot
+  private List<String> adoptPlace(ListName list, BackupPlaces before) {
+    S3Access s3 = location.namesFolder() ? null : location.s3();
+    List<BackupPlaces.Prefix> prefixes =
+        IntStream.range(0, groups)
+            .mapToObj(group -> erased.getOrDefault(group, BackupPlaces.Prefix.EMPTY))
+            .toList();
+    var place =
+        new BackupPlaces.Place(
+            Location.canonical(location.place()),
+            s3 == null ? "" : s3.endpoint(),
+            s3 == null ? "" : s3.region(),
+            node.host().scheduler().randomLong(),
+            list.series(),
+            list.snapshot(),
+            list.cluster(),
+            new BackupPlaces.Saved(list.snapshot(), before.erasures(), prefixes));
+    var _ =
+        job.insist(
+            deadline -> {
+              node.erasures().adopt(place, location, deadline);
+              return node.erasures().save(Long.MAX_VALUE, deadline);
+            });
+    BackupPlaces after = before.afterBackup(place);
+    return before.places().stream()
+        .filter(old -> after.find(old.id()).isEmpty())
+        .map(
+            old ->
+                "Erasures go to the last %d places, and so no longer to %s. A restore from there would undo later ones."
+                    .formatted(BackupPlaces.MAX_PLACES, old.name()))
+        .toList();
   }
 
   private long ask(Command command) {
@@ -255,6 +313,9 @@ final class ClusterBackup {
         saved.node(),
         request.group(),
         new ReadBack.Request(location, generation, saved, List.of(), null));
+    if (result.erased() != null) {
+      erased.put(request.group(), result.erased());
+    }
     RoaringBitmap segments = result.contents().readSegments();
     synchronized (used) {
       used.or(segments);

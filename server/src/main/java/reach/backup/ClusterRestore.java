@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,8 @@ import reach.archive.SavedStore;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
+import reach.change.ErasureSlices;
+import reach.log.BlockParts;
 import reach.manifest.Command;
 import reach.manifest.Expiry;
 import reach.manifest.Outcome;
@@ -31,18 +34,20 @@ import reach.manifest.client.ManifestClient;
 import reach.runtime.Scheduler;
 import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 
-/// Fills an empty cluster from a backup: the spec, the erasures of later backups, the names, each
-/// saved group, and last any erasures that the place has got meanwhile. The manifest notes the
-/// groups that are done, so a repeat goes on from there.
+/// Fills an empty cluster from a backup: the spec, the later erasures, the names, each saved group,
+/// and last any erasures that the place has got meanwhile. The manifest notes the groups that are
+/// done, so a repeat goes on from there.
 final class ClusterRestore {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterRestore.class);
 
   /// @param snapshot the first that this cluster answers from
-  /// @param pairs the backup's, less those of households that later backups list as erased, and
-  ///   those that have expired
+  /// @param pairs the backup's, less those of households that were erased later, and those that
+  ///   have expired
   /// @param replacedRules those of expiry that the empty cluster had, and the backup has not
-  /// @param warnings say which pairs are due, but still count for lack of room
+  /// @param warnings name erasures that were passed over, and pairs that are due but still count
+  ///   for lack of room
   record Result(
       long snapshot,
       long backupSnapshot,
@@ -78,6 +83,12 @@ final class ClusterRestore {
   }
 
   private Result run() {
+    var _ = job.insist(manifest::head);
+    if (backup.format() > Backup.formatAt(FormatLevel.current())) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "the backup has newer formats than this cluster; run `reach upgrade` first");
+    }
     // Damage that is cheap to find should leave the cluster untouched.
     backup.groups().forEach(group -> SavedStore.load(archive, group.store()));
     Set<String> erasures = later.check(job::check);
@@ -90,14 +101,14 @@ final class ClusterRestore {
       throw new Refusal(
           Reason.CONFLICT,
           "the cluster is not empty: it was restored from this backup, but with other erasures than the"
-              + " place's later backups list now. Restore into a new cluster, or send those erasures again.");
+              + " place has now. Restore into a new cluster, or send those erasures again.");
     }
     try {
       if (!restore.whole()) {
         if (!restore.counted()) {
           addPairs(restore, !erasures.isEmpty());
         }
-        Set<String> taken = later.forEach(newer -> addErasures(newer, restore.origin()));
+        Set<String> taken = addErasures(restore.origin());
         submit(() -> new Command.AdvanceRestore(restore.origin(), note(taken)));
         DigestSettings digests = later.digests();
         submit(() -> new Command.RestoreDigests(restore.origin(), digests));
@@ -120,7 +131,9 @@ final class ClusterRestore {
                 || !backup.expiryRules().isEmpty()
             ? countPairs()
             : backup.pairs();
-    return new Result(state().wholeAt(), backup.snapshot(), pairs, replaced, expiry().warnings());
+    List<String> warnings =
+        Stream.concat(later.warnings().stream(), expiry().warnings().stream()).toList();
+    return new Result(state().wholeAt(), backup.snapshot(), pairs, replaced, warnings);
   }
 
   private void addPairs(Restore restore, boolean erasing) {
@@ -128,7 +141,7 @@ final class ClusterRestore {
       if (erasing) {
         // These go first, or the pairs of purged households would be in the stores' files again.
         submit(() -> new Command.AdvanceRestore(restore.origin(), Restore.ERASING));
-        var _ = later.forEach(newer -> addErasures(newer, restore.origin()));
+        var _ = addErasures(restore.origin());
       }
       addGroups(restore, addNames());
       checkPairs(restore.origin());
@@ -215,6 +228,21 @@ final class ClusterRestore {
                 new GroupRestore.Request(
                     location, backup.groups().get(group), backup.snapshot(), origin, segments),
             group -> submit(() -> new Command.AdvanceRestore(origin, group)));
+  }
+
+  /// @return as [LaterErasures#forEach]
+  private Set<String> addErasures(long origin) {
+    var pace = new RestorePace(manifest, node.host().scheduler());
+    return later.forEach(
+        newer -> addErasures(newer, origin),
+        households -> {
+          var parts = BlockParts.of(ErasureSlices.of(households, node.host().config().sharding()));
+          pace.awaitTurn(parts.bytes());
+          var _ =
+              job.insist(
+                  deadline -> node.blocks().append(parts, Restore.erasing(origin), deadline));
+        },
+        job::check);
   }
 
   private void addErasures(LaterErasures.Part newer, long origin) {

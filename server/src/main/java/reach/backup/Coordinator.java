@@ -32,6 +32,8 @@ public final class Coordinator {
       ManifestClient manifest,
       Dictionary dictionary,
       Queries queries,
+      GroupRestore.Log blocks,
+      ErasureSaver erasures,
       Supplier<Optional<String>> history) {
     /// Learns every name that was committed before this call.
     void syncNames(Job job) {

@@ -1,5 +1,6 @@
 package reach.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import reach.archive.SavedStore;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Role;
+import reach.manifest.BackupPlaces;
 import reach.manifest.LoadContents;
 import reach.question.Tally;
 import reach.runtime.Host;
@@ -25,6 +27,7 @@ import reach.runtime.Timing;
 import reach.shard.ReplicaFolders;
 import reach.shard.ShardNode;
 import reach.store.Store;
+import reach.wire.FormatLevel;
 
 /// A shard node's part in a backup: it links one replica's files, and sends them to the place.
 ///
@@ -42,7 +45,12 @@ public final class ReplicaBackup {
       Backup.@Nullable Group previous) {}
 
   /// @param contents has the segments with pairs or details in the group
-  record Result(Backup.Group group, long sentBytes, LoadContents contents) {}
+  /// @param erased all its erased households; absent below format level 9
+  record Result(
+      Backup.Group group,
+      long sentBytes,
+      LoadContents contents,
+      @JsonInclude(JsonInclude.Include.NON_NULL) BackupPlaces.@Nullable Prefix erased) {}
 
   private final Host host;
   private final ShardNode shards;
@@ -56,6 +64,7 @@ public final class ReplicaBackup {
   public static void serve(Host host, Jobs jobs, ShardNode shards) {
     jobs.serveWatched(METHOD, Request.class, new ReplicaBackup(host, shards)::save);
     ReadBack.serve(jobs, Role.SHARD);
+    ErasedPages.serve(host, shards);
   }
 
   /// The files are linked before waiting for a turn, since the snapshot will expire.
@@ -93,7 +102,10 @@ public final class ReplicaBackup {
       return new Result(
           group,
           writer.sentBytes(),
-          LoadContents.of(group.pairs(), RoaringBitmap.or(segmentsOf(sizes), pinned.described())));
+          LoadContents.of(group.pairs(), RoaringBitmap.or(segmentsOf(sizes), pinned.described())),
+          FormatLevel.current() >= FormatLevel.THIRD
+              ? ErasedPages.prefix(pinned.erased(), pinned.erased().size())
+              : null);
     } finally {
       watch.cancel();
     }

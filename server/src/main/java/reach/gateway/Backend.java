@@ -9,6 +9,7 @@ import reach.base.Deadline;
 import reach.expiry.Dating;
 import reach.log.BlockParts;
 import reach.log.Saved;
+import reach.manifest.BackupPlaces;
 import reach.manifest.ChangeRequest;
 import reach.manifest.client.ManifestClient;
 import reach.names.Dictionary;
@@ -28,6 +29,7 @@ public record Backend(
     Blocks blocks,
     Dating dating,
     Backups backups,
+    Erasures erasures,
     Founding founding,
     ManifestClient manifest,
     Supplier<Optional<String>> unready,
@@ -39,6 +41,12 @@ public record Backend(
   @FunctionalInterface
   public interface Backups {
     JobStatus poll(Order order, Deadline deadline);
+  }
+
+  /// As [reach.backup.ErasureSaver#save].
+  @FunctionalInterface
+  public interface Erasures {
+    BackupPlaces save(long snapshot, Deadline deadline);
   }
 
   /// As [reach.catalog.recovery.history.FoundingCall#found].

@@ -3,20 +3,25 @@ package reach.gateway;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reach.archive.Location;
 import reach.backup.JobStatus;
 import reach.backup.Order;
+import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Text;
 import reach.io.s3.S3Access;
+import reach.manifest.BackupPlaces;
+import reach.manifest.Command;
+import reach.manifest.client.ManifestClient;
 
 /// Backs up and restores. Both take long, so the client repeats its request while the answer is
 /// 202.
-record BackupRoutes(Backend.Backups backups) {
+record BackupRoutes(Backend.Backups backups, ManifestClient manifest) {
 
   private static final Text TEXT = new Text();
   private static final Fields S3 =
@@ -30,6 +35,7 @@ record BackupRoutes(Backend.Backups backups) {
 
   private static final String TAKE_OVER = "take_over";
   private static final String NEW_PLACE = "new_place";
+  private static final String FORGET = "forget";
   private static final String SKIP_ERASURES = "skip_unreadable_erasures";
 
   static final Fields BACKUP =
@@ -42,6 +48,8 @@ record BackupRoutes(Backend.Backups backups) {
               "s3",
               S3,
               TAKE_OVER,
+              new JsonBody.Flag(),
+              FORGET,
               new JsonBody.Flag(),
               NEW_PLACE,
               new JsonBody.Flag()));
@@ -74,6 +82,9 @@ record BackupRoutes(Backend.Backups backups) {
     require(
         !body.text("id").isEmpty(), "id is required: a new one each time, such as a random UUID");
     body.require("place");
+    if (kind == Order.Kind.BACKUP && body.flag(FORGET)) {
+      return forget(Location.canonical(body.text("place")), exchange.deadline());
+    }
     var location = new Location(body.text("place"), access(body));
     boolean insist = body.flag(kind == Order.Kind.BACKUP ? TAKE_OVER : SKIP_ERASURES);
     var order =
@@ -96,6 +107,17 @@ record BackupRoutes(Backend.Backups backups) {
     return status.result() == null
         ? Reply.json(202, Map.of("progress", status.detail()))
         : Reply.of(200, Reply.JSON, status.result());
+  }
+
+  /// Has no more erasures written to a place, and names the places that are left.
+  private Reply forget(String place, Deadline deadline) {
+    for (BackupPlaces.Place known : manifest.backupPlaces(deadline).places()) {
+      if (known.name().equals(place)) {
+        var _ = manifest.submit(new Command.ForgetBackupPlace(known.run()), deadline);
+      }
+    }
+    List<BackupPlaces.Place> left = manifest.backupPlaces(deadline).places();
+    return Reply.ok(Map.of("places", left.stream().map(BackupPlaces.Place::name).toList()));
   }
 
   private static @Nullable S3Access access(JsonBody body) {

@@ -13,6 +13,7 @@ import reach.api.BatchOption;
 import reach.api.DigestSettings;
 import reach.api.DigestText;
 import reach.api.Erasure;
+import reach.api.ErasureStatus;
 import reach.base.Deadline;
 import reach.base.DigestCases;
 import reach.base.IdRules;
@@ -23,6 +24,7 @@ import reach.change.ErasureSlices;
 import reach.gateway.JsonBody.Fields;
 import reach.log.BlockParts;
 import reach.log.Saved;
+import reach.manifest.BackupPlaces;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.manifest.Outcome;
@@ -73,7 +75,11 @@ record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding, Chang
             () -> idempotency.append(parts, request, exchange.deadline()));
     long snapshot = saved.snapshot();
     Deadline finding = exchange.deadline().atMost(FINDING_TIME);
-    long agreed = idempotency.agreed(found(spellings, all, Math.min(snapshot, repeated), finding));
+    SavedForRestore now = SavedForRestore.save(backend, snapshot, finding);
+    long figure =
+        idempotency.agreed(now.flip(found(spellings, all, Math.min(snapshot, repeated), finding)));
+    SavedForRestore forRestore = SavedForRestore.in(figure);
+    long agreed = forRestore.flip(figure);
     int before = countAt(1, agreed);
     int twins = countAt(2, agreed);
     return Idempotency.reply(
@@ -83,7 +89,8 @@ record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding, Chang
             snapshot,
             agreed == UNKNOWN ? null : countAt(0, agreed),
             before > 0 ? before - 1 : null,
-            twins > 0 ? twins : null));
+            twins > 0 ? twins : null,
+            forRestore.answer()));
   }
 
   private static int countAt(int place, long figure) {
@@ -171,6 +178,11 @@ record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding, Chang
     if (snapshot > purged.progress().snapshot()) {
       throw ids.notFound(id);
     }
-    return Reply.ok(Map.of("purged", snapshot <= purged.number()));
+    BackupPlaces places = backend.manifest().backupPlaces(deadline);
+    return Reply.ok(
+        new ErasureStatus(
+            snapshot <= purged.number(),
+            places.names(true, snapshot),
+            places.names(false, snapshot)));
   }
 }

@@ -198,7 +198,7 @@ public final class Gateway implements AutoCloseable {
     var pins = new PinRoutes(backend, config);
     router.add(GET, "/v1/pin-period", READ, queue, pins::show);
     router.add(POST, "/v1/pin-period", OPERATE, queue, pins::set);
-    var backups = new BackupRoutes(backend.backups());
+    var backups = new BackupRoutes(backend.backups(), backend.manifest());
     router.add(POST, "/v1/backups", OPERATE, queue, backups::backUp);
     router.add(POST, "/v1/restores", OPERATE, queue, backups::restore);
     router.add(GET, "/metrics", METRICS, queue, this::metrics);

@@ -293,6 +293,18 @@ public sealed interface Command {
   /// 0 if none is.
   record FindBackupFolder(List<String> candidates) implements Query {}
 
+  /// The outcome has the [BackupPlaces]. From format level 9 on, as are the next three.
+  record ReadBackupPlaces() implements Query {}
+
+  /// Has erasures written to a place, in which a backup has just been finished.
+  record NoteBackupPlace(BackupPlaces.Place place) implements Command {}
+
+  /// Records how far the place of that run of a backup has the erasures.
+  record NoteErasuresSaved(long run, BackupPlaces.Saved saved) implements Command {}
+
+  /// Has no more erasures written to a place, unless it has had a backup since that run.
+  record ForgetBackupPlace(long run) implements Command {}
+
   /// Notes that all the pairs of one of the backup's groups are committed.
   record AdvanceRestore(long origin, int group) implements Command {}
 

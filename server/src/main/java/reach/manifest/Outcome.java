@@ -16,6 +16,7 @@ import reach.manifest.ManifestReader.ActiveSpec;
 /// @param digests what a [Command.ReadDigests] found
 /// @param expiry what a [Command.ReadExpiry] found
 /// @param signs what a [Command.ReadFeed] found
+/// @param backupPlaces what a [Command.ReadBackupPlaces] found
 /// @param unusedThrough see [ManifestReader.Head]
 /// @param describedAt likewise
 /// @param thirdLevelAfter likewise
@@ -29,6 +30,7 @@ public record Outcome(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestSettings digests,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Expiry expiry,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> signs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupPlaces backupPlaces,
     Progress progress,
     List<ActiveSpec> specs,
     long unusedThrough,

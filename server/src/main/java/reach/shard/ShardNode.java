@@ -226,6 +226,11 @@ public final class ShardNode implements AutoCloseable {
             });
   }
 
+  /// A group's households that were erased at or before a snapshot, in the order of their erasure.
+  public Households erased(int group, long snapshot, Deadline deadline) throws IOException {
+    return replicas.require(group).at(snapshot, deadline).use(store -> store.erased(snapshot));
+  }
+
   private Duration compact() {
     boolean merged = false;
     for (Replica replica : replicas.working()) {

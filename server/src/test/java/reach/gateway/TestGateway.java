@@ -236,6 +236,7 @@ final class TestGateway implements AutoCloseable, Queries {
             this::append,
             new Dating(expiry, dictionary, config.sharding().groups()),
             (order, _) -> backups.apply(order),
+            (_, deadline) -> manifest.backupPlaces(deadline),
             (_, _) -> {
               throw new Refusal(Reason.CONFLICT, "already founded");
             },

@@ -17,6 +17,7 @@ import reach.base.Refusal;
 ///     backups/.pending-NAME        the same, while it is being finished
 ///     backups/.withdrawn-NAME      says that NAME is of a failed backup
 ///     spares/NAME                  the same again
+///     erasures/, spare-erasures/   the [ErasureLog]
 ///     generations/ID               the open [BackupGeneration]
 public final class Archive implements AutoCloseable {
   static final String CHUNKS = "chunks";
@@ -260,7 +261,7 @@ public final class Archive implements AutoCloseable {
     return damaged(path + " is missing");
   }
 
-  private Refusal damaged(String how) {
+  Refusal damaged(String how) {
     return new Refusal(Reason.CONFLICT, "the backup in %s is damaged: %s".formatted(name, how));
   }
 

@@ -17,6 +17,7 @@ import reach.api.ExpiryRule;
 import reach.base.DigestCases;
 import reach.base.Json;
 import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 
 /// The list of all that one backup holds. It is written last, and without it there is no backup.
 ///
@@ -47,7 +48,8 @@ public record Backup(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Chunk> carriedErasures) {
   /// The version of this record and of all that it names, apart from the stores' own files. Version
   /// 1 has no generations, no pages of erasures, nothing of other clusters and no cases of digests.
-  public static final int FORMAT = 4;
+  /// Version 5 says that its place may have an [ErasureLog], which earlier releases would miss.
+  public static final int FORMAT = 5;
 
   private static final int CHECKSUM_LINE = 65;
 
@@ -85,6 +87,11 @@ public record Backup(
     private long allBytes() {
       return bytes + store.bytes() + erased.stream().mapToLong(Chunk::bytes).sum();
     }
+  }
+
+  /// The newest version that a cluster writes and restores at a [FormatLevel].
+  public static int formatAt(int level) {
+    return level >= FormatLevel.THIRD ? FORMAT : 4;
   }
 
   /// Whether its groups have [pages of erasures][SavedErasures]. If not, only their stores tell.

@@ -6,19 +6,30 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import reach.api.DigestSettings;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.sketch.Household;
 
 /// The erasures that a place knows of from after one of its backups. Every later backup counts,
 /// since a cluster that was rolled back has forgotten some. So does one that has since gone from
 /// the listing, since a folder whose mount is away looks empty.
 ///
-/// It also has those that the backup's own cluster had [forgotten][ForgottenErasures].
+/// It also has those that the backup's own cluster had [forgotten][ForgottenErasures], and all of
+/// the place's [ErasureLog].
 public final class LaterErasures {
+  /// Each is a request of its own to S3.
+  private static final int ENTRIES_AT_ONCE = 16;
+
   /// What one backup adds to those that are newer.
   ///
   /// @param groups each has its new pages of erasures, or none if only its store tells
@@ -32,6 +43,9 @@ public final class LaterErasures {
     }
   }
 
+  private static final String REMOUNT =
+      "Check that the place is mounted, and run the restore again.";
+
   private final Archive archive;
   private final ListName restored;
   private final Backup own;
@@ -41,6 +55,11 @@ public final class LaterErasures {
 
   /// Those whose erasures have been read in full, and so are never skipped.
   private final Set<ListName> readable = new HashSet<>();
+
+  /// The same for the entries of the log.
+  private final Set<String> readableEntries = ConcurrentHashMap.newKeySet();
+
+  private final SortedSet<String> warnings = new ConcurrentSkipListSet<>();
 
   /// @param skipUnreadable whether the operator will do without those that cannot be read
   public LaterErasures(Archive archive, ListName restored, boolean skipUnreadable) {
@@ -70,7 +89,12 @@ public final class LaterErasures {
 
   /// Whether the place knows of erasures that the backup may lack.
   public boolean mayExist() {
-    return !later.isEmpty() || !own.carriedErasures().isEmpty();
+    return !later.isEmpty() || !own.carriedErasures().isEmpty() || !readableEntries.isEmpty();
+  }
+
+  /// Names what was not used.
+  public List<String> warnings() {
+    return List.copyOf(warnings);
   }
 
   /// The backup's settings, marked if any erasure that was read came from another case of digests.
@@ -89,16 +113,22 @@ public final class LaterErasures {
             step.run();
             var _ = archive.load(chunk);
           }
-        });
+        },
+        _ -> {},
+        step);
   }
 
-  /// Hands over each later backup's part, newest first.
+  /// Hands over the log's households, and then each later backup's part, newest first. A prune
+  /// deletes only entries that a backup lists, so in this order none is missed.
   ///
   /// @param use refuses as `CONFLICT` if it cannot read one
-  /// @return the checksums of the chunks that were used
-  public Set<String> forEach(Consumer<Part> use) {
-    var _ = listAgain();
+  /// @param erase is given few enough households for one change
+  /// @param step runs for each entry of the log
+  /// @return the checksums of the entries and chunks that were used
+  public Set<String> forEach(Consumer<Part> use, Consumer<List<Household>> erase, Runnable step) {
     Set<String> taken = new HashSet<>();
+    useLog(erase, step, taken);
+    List<ListName> lists = listAgain();
     for (ListName list : later.reversed()) {
       try {
         Backup backup = archive.readEither(list);
@@ -116,7 +146,52 @@ public final class LaterErasures {
       }
     }
     useCarried(use, taken);
+    if (!lists.contains(restored)) {
+      throw new Refusal(
+          Reason.CONFLICT, "%s. %s".formatted(archive.missing(restored.path()).detail(), REMOUNT));
+    }
     return taken;
+  }
+
+  private void useLog(Consumer<List<Household>> erase, Runnable step, Set<String> taken) {
+    var log = new ErasureLog(archive);
+    for (String path : log.strays()) {
+      warnings.add("%s was passed over, as it is not a finished file of erasures.".formatted(path));
+    }
+    SortedSet<String> names = log.names();
+    // Only a prune may have taken one away, and not a mount that was gone for a moment.
+    names.addAll(readableEntries);
+    names.stream()
+        .gather(Gatherers.mapConcurrent(ENTRIES_AT_ONCE, name -> Map.entry(name, read(log, name))))
+        .flatMap(
+            named -> {
+              step.run();
+              if (named.getValue().isEmpty()) {
+                return Stream.empty();
+              }
+              ErasureLog.Entry entry = named.getValue().get();
+              taken.add(named.getKey());
+              otherCase |= own.digests().mayMissErasuresOf(entry.digests());
+              return entry.households().stream();
+            })
+        .gather(Gatherers.windowFixed(SavedErasures.PAGE_HOUSEHOLDS))
+        .forEach(erase);
+  }
+
+  /// Empty if the entry has been pruned, or is skipped.
+  private Optional<ErasureLog.Entry> read(ErasureLog log, String name) {
+    try {
+      Optional<ErasureLog.Entry> entry = log.read(name);
+      if (entry.isPresent()) {
+        readableEntries.add(name);
+      } else if (!archive.lists().contains(restored) || log.names().contains(name)) {
+        throw archive.missing("erasures/" + name);
+      }
+      return entry;
+    } catch (Refusal cause) {
+      skipOrRefuse("the erasures since a backup", readableEntries.contains(name), cause);
+      return Optional.empty();
+    }
   }
 
   private void useCarried(Consumer<Part> use, Set<String> taken) {
@@ -158,24 +233,27 @@ public final class LaterErasures {
   }
 
   private void skipOrRefuse(ListName list, Refusal cause) {
+    String which = list.compareTo(restored) > 0 ? "later backup" : "backup";
+    skipOrRefuse(
+        "the erasures of the %s of snapshot %d".formatted(which, list.snapshot()),
+        readable.contains(list),
+        cause);
+  }
+
+  private void skipOrRefuse(String what, boolean wasReadable, Refusal cause) {
     if (cause.reason() != Reason.CONFLICT) {
       throw cause;
     }
     String advice;
-    if (readable.contains(list) || !archive.lists().contains(restored)) {
-      advice = "Check that the place is mounted, and run the restore again.";
+    if (wasReadable || !archive.lists().contains(restored)) {
+      advice = REMOUNT;
     } else if (skipUnreadable) {
+      warnings.add("Skipped %s: %s.".formatted(what, cause.detail()));
       return;
     } else {
       advice = "To restore without them, add --skip-unreadable-erasures, and then send them again.";
     }
     throw new Refusal(
-        Reason.CONFLICT,
-        "the erasures of the %sbackup of snapshot %d cannot be read: %s. %s"
-            .formatted(
-                list.compareTo(restored) > 0 ? "later " : "",
-                list.snapshot(),
-                cause.detail(),
-                advice));
+        Reason.CONFLICT, "%s cannot be read: %s. %s".formatted(what, cause.detail(), advice));
   }
 }

@@ -30,6 +30,13 @@ public record Location(String place, @Nullable S3Access s3) {
     return !BUCKET.matcher(place).matches();
   }
 
+  /// One spelling for a place that may be given in several, such as with a slash at the end.
+  public static String canonical(String place) {
+    return place.matches("/[^\\x00]*")
+        ? Path.of(place).normalize().toString()
+        : place.replaceFirst("/+$", "");
+  }
+
   public Archive open() {
     Matcher bucket = BUCKET.matcher(place);
     if (!bucket.matches()) {

@@ -36,8 +36,13 @@ public record Pruning(Archive archive) {
 
   /// @param kept the snapshots of the backups that are left, oldest first
   /// @param unreplaced those of them that are left only as [Backup#unreplaced]
+  /// @param unreadableErasures what is wrong with each entry of the [ErasureLog] that is damaged
   public record Result(
-      List<Long> kept, List<ListName> unreplaced, int deletedBackups, int deletedChunks) {}
+      List<Long> kept,
+      List<ListName> unreplaced,
+      int deletedBackups,
+      int deletedChunks,
+      List<String> unreadableErasures) {}
 
   /// Keeps the newest backups. It deletes nothing unless those have all their chunks, and deletes
   /// no backup unless the newest can be read from end to end.
@@ -97,11 +102,16 @@ public record Pruning(Archive archive) {
     withdrawn.forEach(list -> archive.delete(Copy.WITHDRAWN.path(list)));
     dropped.forEach(list -> archive.delete(list.path()));
     unneeded.forEach(archive::delete);
+    // The oldest too, since an operator may yet delete the newest by hand.
+    List<Backup> ends =
+        Stream.of(kept.getFirst(), kept.getLast()).distinct().map(archive::read).toList();
+    List<String> unreadableErasures = new ErasureLog(archive).prune(ends);
     return new Result(
         Stream.concat(unreplaced.stream(), kept.stream()).map(ListName::snapshot).toList(),
         unreplaced,
         dropped.size(),
-        unneeded.size());
+        unneeded.size(),
+        unreadableErasures);
   }
 
   private Set<String> listChunks() {

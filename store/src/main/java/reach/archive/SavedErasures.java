@@ -15,7 +15,7 @@ import reach.sketch.Households;
 /// A page has up to 100,000 fingerprints, each a position of 8 bytes and a placement of 4,
 /// big-endian. They are in the order of their erasure, so only the last page changes.
 public final class SavedErasures {
-  private static final int PAGE_HOUSEHOLDS = 100_000;
+  static final int PAGE_HOUSEHOLDS = 100_000;
   private static final int HOUSEHOLD_BYTES = Long.BYTES + Integer.BYTES;
 
   private SavedErasures() {}
@@ -31,15 +31,19 @@ public final class SavedErasures {
         .gather(Gatherers.windowFixed(PAGE_HOUSEHOLDS));
   }
 
-  private static byte[] toBytes(List<Household> page) {
+  static byte[] toBytes(List<Household> page) {
     ByteBuffer out = ByteBuffer.allocate(page.size() * HOUSEHOLD_BYTES);
     page.forEach(household -> out.putLong(household.position()).putInt(household.placement()));
     return out.array();
   }
 
   public static List<Household> load(Archive archive, Chunk page) {
+    return parse(archive.load(page));
+  }
+
+  static List<Household> parse(byte[] page) {
     List<Household> households = new ArrayList<>();
-    for (ByteBuffer in = ByteBuffer.wrap(archive.load(page)); in.hasRemaining(); ) {
+    for (ByteBuffer in = ByteBuffer.wrap(page); in.hasRemaining(); ) {
       households.add(new Household(in.getLong(), in.getInt()));
     }
     return households;

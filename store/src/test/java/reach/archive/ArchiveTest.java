@@ -92,8 +92,8 @@ class ArchiveTest {
     archive.finish(backup("a", 2), BackupGeneration.join(archive), 0, false);
     Files.write(newestList(), backup("a", 1).toBytes());
     assertThatThrownBy(() -> archive.find(null)).hasMessageContaining("the list of snapshot 1");
-    Files.write(newestList(), Backup.sealed("{\"format\":5,\"more\":0}".getBytes(UTF_8)));
-    assertThatThrownBy(() -> archive.find(null)).hasMessageContaining("format version 5");
+    Files.write(newestList(), Backup.sealed("{\"format\":6,\"more\":0}".getBytes(UTF_8)));
+    assertThatThrownBy(() -> archive.find(null)).hasMessageContaining("format version 6");
   }
 
   @Test

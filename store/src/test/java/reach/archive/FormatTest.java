@@ -62,7 +62,7 @@ class FormatTest {
           TestBackups.list(old.cluster(), 9, List.of(names), List.of()), generation, 0, false);
 
       assertThat(new Pruning(archive).run(1))
-          .isEqualTo(new Pruning.Result(List.of(9L), List.of(), 1, 3));
+          .isEqualTo(new Pruning.Result(List.of(9L), List.of(), 1, 3, List.of()));
       assertThat(SavedNames.load(archive, names)).containsExactly("", "news", "sport");
     }
   }

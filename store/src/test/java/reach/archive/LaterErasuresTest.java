@@ -48,7 +48,9 @@ class LaterErasuresTest {
         part ->
             part.groups().stream()
                 .flatMap(group -> group.erased().stream())
-                .forEach(page -> pages.add(new String(archive.load(page), UTF_8))));
+                .forEach(page -> pages.add(new String(archive.load(page), UTF_8))),
+        _ -> {},
+        () -> {});
     return pages;
   }
 

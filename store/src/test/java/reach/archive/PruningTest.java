@@ -73,7 +73,7 @@ class PruningTest {
     Path foreign = Files.createFile(pathOf("shared").resolveSibling("notes.txt"));
 
     assertThat(new Pruning(archive).run(2))
-        .isEqualTo(new Pruning.Result(List.of(2L, 3L), List.of(), 1, 3));
+        .isEqualTo(new Pruning.Result(List.of(2L, 3L), List.of(), 1, 3, List.of()));
 
     assertThat(restore(archive, 2)).containsExactly("shared", "second");
     assertThat(restore(archive, 3)).containsExactly("third");
@@ -307,7 +307,7 @@ class PruningTest {
               }
             });
     assertThat(new Pruning(full).run(1))
-        .isEqualTo(new Pruning.Result(List.of(2L), List.of(), 1, 2));
+        .isEqualTo(new Pruning.Result(List.of(2L), List.of(), 1, 2, List.of()));
   }
 
   @Test

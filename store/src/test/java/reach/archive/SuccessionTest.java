@@ -176,7 +176,7 @@ class SuccessionTest {
   private List<Long> erasuresAfter(ListName restored, boolean skipUnreadable) {
     List<Long> snapshots = new ArrayList<>();
     new LaterErasures(archive, restored, skipUnreadable)
-        .forEach(later -> snapshots.add(later.snapshot()));
+        .forEach(later -> snapshots.add(later.snapshot()), _ -> {}, () -> {});
     return snapshots;
   }
 

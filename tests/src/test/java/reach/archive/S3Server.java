@@ -68,6 +68,10 @@ public final class S3Server implements AutoCloseable {
     }
   }
 
+  public long pid() {
+    return process.pid();
+  }
+
   public S3Access access() {
     return access;
   }

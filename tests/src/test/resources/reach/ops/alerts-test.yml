@@ -124,6 +124,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 12m
         exp_samples: []
+  - name: a place of backups lacks erasures
+    interval: 30s
+    input_series:
+      - {series: 'reach_erasures_unsaved{job="r", instance="a"}', values: '0 1 0 0 1+0x20'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="ReachErasuresUnsaved"}', value: 1}]
   - name: a node stops
     interval: 30s
     input_series:

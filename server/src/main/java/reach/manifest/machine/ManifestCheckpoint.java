@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.manifest.BackupPlaces;
 import reach.manifest.Command;
 import reach.manifest.Expiry;
 import reach.manifest.History;
@@ -52,6 +53,7 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<String, Long> householdLimits,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<String, Integer> levels,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<String> backupFolders,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupPlaces backupPlaces,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<FeedSigns.Feed> feeds,
       DigestTable.@Nullable Stored digests,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long describedAt,

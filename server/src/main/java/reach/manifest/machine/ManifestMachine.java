@@ -31,6 +31,7 @@ import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.cluster.VoterSet;
 import reach.manifest.Audit;
+import reach.manifest.BackupPlaces;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
 import reach.manifest.ChangeRequest;
@@ -95,8 +96,19 @@ public final class ManifestMachine implements StateMachine {
       @Nullable LoadContents load,
       @Nullable DigestSettings digests,
       @Nullable Expiry expiry,
-      @Nullable List<String> signs) {
+      @Nullable List<String> signs,
+      @Nullable BackupPlaces backupPlaces) {
     static final Result NONE = of(0);
+
+    Result(
+        long number,
+        List<Verdict> verdicts,
+        @Nullable LoadContents load,
+        @Nullable DigestSettings digests,
+        @Nullable Expiry expiry,
+        @Nullable List<String> signs) {
+      this(number, verdicts, load, digests, expiry, signs, null);
+    }
 
     Result(long number, List<Verdict> verdicts, @Nullable LoadContents load) {
       this(number, verdicts, load, null, null, null);
@@ -141,6 +153,8 @@ public final class ManifestMachine implements StateMachine {
 
   /// The one that was noted last comes last.
   private LinkedHashSet<String> backupFolders = new LinkedHashSet<>();
+
+  private BackupPlaces backupPlaces = BackupPlaces.NONE;
 
   /// That of the command in hand.
   private long era;
@@ -316,6 +330,7 @@ public final class ManifestMachine implements StateMachine {
             result.digests(),
             result.expiry(),
             result.signs(),
+            result.backupPlaces(),
             progress(),
             timeline.specs(),
             unusedThrough,
@@ -530,6 +545,13 @@ public final class ManifestMachine implements StateMachine {
         return Result.of(
             1 + candidates.stream().map(backupFolders::contains).toList().indexOf(true));
       }
+      case Command.ReadBackupPlaces() -> {
+        return new Result(0, List.of(), null, null, null, null, backupPlaces);
+      }
+      case Command.NoteBackupPlace(var place) -> backupPlaces = backupPlaces.afterBackup(place);
+      case Command.NoteErasuresSaved(long run, var saved) ->
+          backupPlaces = backupPlaces.afterSaving(run, saved);
+      case Command.ForgetBackupPlace(long run) -> backupPlaces = backupPlaces.forgetting(run);
       case Command.BeginRestore begin -> beginRestore(begin, envelope);
       case Command.AdvanceRestore(long origin, int group) ->
           change(layout.view().withRestore(restoreAt(origin).withLoaded(group)));
@@ -637,6 +659,10 @@ public final class ManifestMachine implements StateMachine {
       if (request.effect() instanceof ChangeRequest.SetPinPeriod(int seconds)) {
         pinSeconds = seconds;
       }
+      if (request.effect() instanceof ChangeRequest.Erase
+          && layout.view().level() >= FormatLevel.THIRD) {
+        backupPlaces = backupPlaces.afterErasure(snapshot);
+      }
     }
     describedAt = asked.stream().anyMatch(ChangeRequest::changesDetails) ? snapshot : describedAt;
     return Result.of(snapshot);
@@ -727,6 +753,8 @@ public final class ManifestMachine implements StateMachine {
     long origin = restore.origin();
     log.restartAt(origin);
     expiry = expiry.under(List.of());
+    // A backup of the cluster while it was empty is none of what it will hold.
+    backupPlaces = BackupPlaces.NONE;
     // The backup's cluster may have used them.
     unusedThrough = 0;
     timeline = timeline.from(origin, new ActiveSpec(begin.specNumber(), origin, begin.spec()));
@@ -812,6 +840,10 @@ public final class ManifestMachine implements StateMachine {
     return expiry;
   }
 
+  public synchronized List<String> erasureWarnings() {
+    return backupPlaces.warnings(layout.view().restore() != null);
+  }
+
   public synchronized Layout layout() {
     return layout;
   }
@@ -891,6 +923,7 @@ public final class ManifestMachine implements StateMachine {
             new TreeMap<>(householdLimits),
             new TreeMap<>(levels),
             List.copyOf(backupFolders),
+            backupPlaces.equals(BackupPlaces.NONE) ? null : backupPlaces,
             feeds.stored(),
             requests.digests().stored(),
             describedAt == 0 ? null : describedAt,
@@ -934,6 +967,7 @@ public final class ManifestMachine implements StateMachine {
     List<Long> backups = Objects.requireNonNullElse(saved.fields().backedUp(), List.of());
     backedUp = isRaised() ? new LinkedHashSet<>(backups) : new TreeSet<>(backups);
     settingsAlone = Objects.requireNonNullElse(saved.fields().settingsAlone(), 0L);
+    backupPlaces = Objects.requireNonNullElse(saved.fields().backupPlaces(), BackupPlaces.NONE);
     backupFolders =
         new LinkedHashSet<>(Objects.requireNonNullElse(saved.fields().backupFolders(), List.of()));
     if (saved.fields().digests() == null) {

@@ -24,6 +24,7 @@ class QueriesTest {
             new Command.ReadLastErasure(),
             new Command.ReadFeed("feed", List.of("")),
             new Command.FindBackup(1),
+            new Command.ReadBackupPlaces(),
             new Command.FindBackupFolder(List.of("folder")))) {
       byte[] sent = Versioned.write(new Envelope(0, question));
       assertThat(machine.isRead(sent)).as("%s", question).isTrue();

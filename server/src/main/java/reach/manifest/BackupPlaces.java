@@ -1,0 +1,151 @@
+package reach.manifest;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import reach.base.Words;
+
+/// The places that a cluster writes its erasures to, and how far each has them. It has no keys and
+/// no households. The names of its fields are a stored format, from format level 9 on.
+///
+/// @param erasures how many have been committed at that level
+/// @param newestErasure the snapshot of the last of those, or 0
+/// @param places the one that was backed up to last comes last
+public record BackupPlaces(long erasures, long newestErasure, List<Place> places) {
+  public static final BackupPlaces NONE = new BackupPlaces(0, 0, List.of());
+
+  /// Each erasure is written to all, and a script may name a new folder for every backup.
+  public static final int MAX_PLACES = 10;
+
+  /// @param name a folder's path, or `s3://bucket/prefix`
+  /// @param endpoint that of S3; empty for Amazon's own, and for a folder
+  /// @param region that of S3; empty for a folder
+  /// @param run drawn at random for each run of a backup
+  /// @param series with `snapshot` and `cluster`, names the cluster's last backup there
+  public record Place(
+      String name,
+      String endpoint,
+      String region,
+      long run,
+      long series,
+      long snapshot,
+      String cluster,
+      Saved saved) {
+    public boolean namesBucket() {
+      return !region.isEmpty();
+    }
+
+    /// Tells it from every other place.
+    public String id() {
+      return name + " " + endpoint;
+    }
+  }
+
+  /// A place has every erasure up to a snapshot.
+  ///
+  /// @param erasures at most [BackupPlaces#erasures] at that snapshot
+  /// @param groups each shard group's erased households at that snapshot
+  public record Saved(long snapshot, long erasures, List<Prefix> groups) {}
+
+  /// The first households of a group's list of those that are erased, which only grows.
+  ///
+  /// @param checksum the sum of their positions
+  public record Prefix(int households, long checksum) {
+    public static final Prefix EMPTY = new Prefix(0, 0);
+  }
+
+  public BackupPlaces {
+    places = List.copyOf(places);
+  }
+
+  public Optional<Place> find(String id) {
+    return places.stream().filter(place -> place.id().equals(id)).findAny();
+  }
+
+  /// How many erasures a place lacks.
+  public long lackedBy(Place place) {
+    return newestErasure > place.saved.snapshot ? erasures - place.saved.erasures : 0;
+  }
+
+  /// Whether a place has every erasure up to a snapshot that is no later than this state's.
+  public boolean has(Place place, long snapshot) {
+    return Math.min(snapshot, newestErasure) <= place.saved.snapshot;
+  }
+
+  /// The names of the places that have every erasure up to a snapshot, or of the others.
+  public List<String> names(boolean having, long snapshot) {
+    return places.stream()
+        .filter(place -> has(place, snapshot) == having)
+        .map(Place::name)
+        .toList();
+  }
+
+  public BackupPlaces afterErasure(long snapshot) {
+    return new BackupPlaces(erasures + 1, snapshot, places);
+  }
+
+  /// The place may be on another disk than before, so it is known to have only what this backup
+  /// has.
+  public BackupPlaces afterBackup(Place place) {
+    List<Place> others = without(other -> other.id().equals(place.id())).places;
+    Stream<Place> kept = others.stream().skip(Math.max(0, others.size() + 1 - MAX_PLACES));
+    return withPlaces(Stream.concat(kept, Stream.of(place)));
+  }
+
+  /// It changes nothing if another backup has gone to the place since that run.
+  public BackupPlaces afterSaving(long run, Saved saved) {
+    return withPlaces(
+        places.stream()
+            .map(
+                old ->
+                    old.run == run && saved.snapshot > old.saved.snapshot
+                        ? new Place(
+                            old.name,
+                            old.endpoint,
+                            old.region,
+                            run,
+                            old.series,
+                            old.snapshot,
+                            old.cluster,
+                            saved)
+                        : old));
+  }
+
+  public BackupPlaces forgetting(long run) {
+    return without(place -> place.run == run);
+  }
+
+  private BackupPlaces without(Predicate<Place> gone) {
+    return withPlaces(places.stream().filter(gone.negate()));
+  }
+
+  private BackupPlaces withPlaces(Stream<Place> changed) {
+    return new BackupPlaces(erasures, newestErasure, changed.toList());
+  }
+
+  /// What `status` says.
+  ///
+  /// @param restored whether the cluster was filled from a backup
+  public List<String> warnings(boolean restored) {
+    if (restored && places.isEmpty() && erasures > 0) {
+      return List.of(
+          "No place has the %s since the restore, so another restore would undo that. Back up, with --take-over for the same place."
+              .formatted(count(erasures)));
+    }
+    return places.stream()
+        .filter(place -> lackedBy(place) > 0)
+        .map(
+            place ->
+                "The backups' place %s lacks %s, which a restore from it would undo. Gateways write there once they can reach it%s, and their logs say why not."
+                    .formatted(
+                        place.name,
+                        count(lackedBy(place)),
+                        place.namesBucket() ? " and have its keys" : ""))
+        .toList();
+  }
+
+  private static String count(long erasures) {
+    return Words.grouped(erasures) + (erasures == 1 ? " erasure" : " erasures");
+  }
+}
