@@ -19,6 +19,7 @@ import reach.generate.market.PairSink;
 import reach.generate.market.Profiles;
 import reach.generate.market.Shape;
 import reach.generate.market.Traits;
+import reach.generate.market.UnrelatedAudiences;
 import reach.generate.random.Dice;
 import reach.generate.random.Permutation;
 
@@ -97,7 +98,10 @@ public final class LayeredGenerator extends Generator {
         shape.meanDegree
             - (double) giants.cells() / households()
             - traits.values().stream().flatMap(List::stream).mapToDouble(Design::degree).sum();
-    List<List<Design>> audiences = new Audiences(shape, profiles, families).design(degree, dice);
+    List<List<Design>> audiences =
+        shape.isUnrelated()
+            ? new UnrelatedAudiences(shape, profiles, families).design(degree, dice)
+            : new Audiences(shape, profiles, families).design(degree, dice);
     for (int category = 0; category < categories.size(); category++) {
       stock(categories.get(category), category, audiences.get(category), dice);
     }

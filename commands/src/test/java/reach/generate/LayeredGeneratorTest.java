@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import reach.generate.market.Listing;
 import reach.generate.market.Market;
 import reach.generate.market.PairSink;
 import reach.generate.market.Profiles;
@@ -72,7 +73,7 @@ class LayeredGeneratorTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"WIDE", "DEEP", "SPARSE", "FLAT", "SMALL", "GENTLE"})
+  @EnumSource(names = {"WIDE", "DEEP", "SPARSE", "FLAT", "SMALL", "GENTLE", "LIKE", "CROWD"})
   void everyOrderHoldsTheSamePairsOnce(Shape shape) {
     Generator data = new Recipe(shape, 3, 2_000_000).withBands().generator();
     long[] expected = Arrays.stream(loaded(data, Order.HOUSEHOLD)).sorted().toArray();
@@ -127,6 +128,48 @@ class LayeredGeneratorTest {
         .isGreaterThan(500_000);
     // So 300 picks leave much uncovered.
     assertThat(300L * rank300).isLessThan(data.households() * 2L / 3);
+  }
+
+  @Test
+  void likeDataHasMillionsOfSmallAudiencesOfOneSizeWithCopiesAndAThinTail() {
+    var data = (LayeredGenerator) Generator.of(Shape.LIKE, 5, 200_000_000);
+    int[] sizes = audienceCells(data);
+    int median = sizes[sizes.length / 2];
+    assertThat(sizes).hasSize(2_000_000);
+    assertThat(median).isBetween(50, 100);
+    assertThat(sizes[sizes.length / 1_000]).isGreaterThan((int) (0.9 * median));
+    assertThat(Arrays.stream(sizes).filter(size -> size > 1.15 * median).count())
+        .isBetween(50L, 500L);
+
+    Listing listing = data.layers().getLast().listing();
+    BitSet[] members = new BitSet[Market.FAMILY];
+    for (int member = 0; member < members.length; member++) {
+      members[member] = new BitSet();
+      Arrays.stream(data.householdsOf(listing.segment(0, member))).forEach(members[member]::set);
+    }
+    assertThat(Arrays.stream(members).filter(other -> shared(members[0], other) > 0.7 * median))
+        .hasSize(3);
+  }
+
+  @Test
+  void crowdHasOverAMillionAudiencesOfWhichMostAreNearlyAsLargeAsThe300th() {
+    var data = (LayeredGenerator) Generator.of(Shape.CROWD, 5, 200_000_000);
+    int[] sizes = audienceCells(data);
+    int rank300 = sizes[sizes.length - 300];
+    assertThat(sizes).hasSize(1_200_000);
+    assertThat((double) Arrays.stream(sizes).sum() / data.households())
+        .isCloseTo(3_000, withinPercentage(10));
+    assertThat((double) sizes[sizes.length / 2] / rank300).isBetween(0.7, 0.9);
+  }
+
+  /// Ascending. Nearly every cell of these shapes holds a pair.
+  private static int[] audienceCells(LayeredGenerator data) {
+    return IntStream.range(0, data.segments())
+        .filter(segment -> isAudience(data, segment))
+        .map(data::cells)
+        .filter(cells -> cells > 0)
+        .sorted()
+        .toArray();
   }
 
   @Test

@@ -43,7 +43,7 @@ public final class StudyCommand implements Callable<Integer> {
       names = "--shapes",
       split = ",",
       paramLabel = "SHAPE",
-      description = "wide, deep or both.")
+      description = "Any of ${COMPLETION-CANDIDATES}.")
   private List<Shape> shapes = List.of(Shape.WIDE, Shape.DEEP);
 
   @Option(

@@ -139,6 +139,8 @@ class WorkTest {
       case FLAT -> new Size(120, 4);
       case GENTLE -> new Size(60, 4);
       case SPARSE, SMALL -> new Size(12, 4);
+      case LIKE -> new Size(30, 1);
+      case CROWD -> new Size(30, 1);
       case CLASSIC_WIDE -> new Size(10, 1);
       case CLASSIC_DEEP -> new Size(180, 1);
     };

@@ -103,20 +103,22 @@ public final class Layer implements Cells {
 
   /// Adds the segments of the household at `position`.
   public void addSegments(int household, int position, IntArrayList out) {
-    int family = familyOf(position);
+    int offset = offsetOf(position);
+    int family = familyAt(position / areaSize, offset);
     if (family >= 0) {
+      int part = offset % variants.parts();
       int place = listing.place(firstFamily + family);
       long bits = bits(family, household);
       for (int member = 0; member < variants.count(); member++) {
-        if (variants.holds(member, bits)) {
+        if (variants.partOf(member) == part && variants.holds(member, bits)) {
           out.add(listing.segment(place, member));
         }
       }
     }
   }
 
-  private int familyOf(int position) {
-    return familyAt(position / areaSize, blur.apply(shuffle.apply(position % areaSize)));
+  private int offsetOf(int position) {
+    return blur.apply(shuffle.apply(position % areaSize));
   }
 
   /// The family that holds this offset of an area's shuffled households, or -1.
@@ -126,12 +128,16 @@ public final class Layer implements Cells {
     }
     int rank = sizes.rankAt(offset, areaSize);
     int family = area * sizes.families() + rank;
-    return offset - sizes.start(rank, areaSize) < length(family) ? family : -1;
+    return offset - sizes.start(rank, areaSize) < stretch(family) ? family : -1;
+  }
+
+  private int stretch(int family) {
+    return sizes.length(family % sizes.families(), areaSize, bits(family, -1));
   }
 
   /// The most households that one of the family's members can hold.
   public int length(int family) {
-    return sizes.length(family % sizes.families(), areaSize, bits(family, -1));
+    return Math.ceilDiv(stretch(family), variants.parts());
   }
 
   /// Writes a member's pairs, for the part of its family's [#length] from `from` to `to`.
@@ -139,7 +145,10 @@ public final class Layer implements Cells {
     int segment = segment(family, member);
     int area = family / sizes.families();
     int start = sizes.start(family % sizes.families(), areaSize);
-    for (int offset = start + from; offset < start + to; offset++) {
+    int parts = variants.parts();
+    int first = start + Math.floorMod(variants.partOf(member) - start, parts);
+    int end = Math.min(first + to * parts, start + stretch(family));
+    for (int offset = first + from * parts; offset < end; offset += parts) {
       int household = householdAt(area, offset, family, member);
       if (household >= 0) {
         sink.add(segment, household);
@@ -149,15 +158,21 @@ public final class Layer implements Cells {
 
   @Override
   public long cells() {
-    return (long) Math.ceilDiv(population.size(), areaSize) * taken * variants.count();
+    return (long) Math.ceilDiv(population.size(), areaSize) * takenByPart() * variants.count();
+  }
+
+  private int takenByPart() {
+    return Math.ceilDiv(taken, variants.parts());
   }
 
   @Override
   public void write(long cell, PairSink sink) {
     int member = (int) (cell % variants.count());
     int rest = (int) (cell / variants.count());
-    int family = familyAt(rest / taken, rest % taken);
-    int household = family < 0 ? -1 : householdAt(rest / taken, rest % taken, family, member);
+    int area = rest / takenByPart();
+    int offset = rest % takenByPart() * variants.parts() + variants.partOf(member);
+    int family = familyAt(area, offset);
+    int household = family < 0 ? -1 : householdAt(area, offset, family, member);
     if (household >= 0) {
       sink.add(segment(family, member), household);
     }
@@ -202,7 +217,7 @@ public final class Layer implements Cells {
       return drawn;
     }
     int position = Math.floorMod(Dice.mix(scale.key() + household), areaSize);
-    return segment(familyOf(position), 0);
+    return segment(familyAt(0, offsetOf(position)), 0);
   }
 
   /// The position of a household in the family's area, or at worst the last one.

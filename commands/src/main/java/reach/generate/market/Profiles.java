@@ -2,6 +2,7 @@ package reach.generate.market;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import reach.generate.random.Dice;
 import reach.generate.random.Permutation;
 
@@ -92,6 +93,19 @@ public final class Profiles {
   /// who are active and favour it.
   Population interested(int category, double share, Dice dice) {
     return where(profile -> dice.chance(share * odds[category][profile]));
+  }
+
+  /// Draws at least this share of all households, whatever their activity and tastes.
+  Population atRandom(double share, Dice dice) {
+    Permutation order = new Permutation(COUNT, dice.bits());
+    int[] drawn =
+        IntStream.range(0, COUNT)
+            .map(order::apply)
+            .filter(profile -> !isNewcomer(profile) && !isBare(profile))
+            .limit((long) Math.ceil(share * COUNT))
+            .sorted()
+            .toArray();
+    return new Population(drawn, households);
   }
 
   private Population where(IntPredicate wanted) {

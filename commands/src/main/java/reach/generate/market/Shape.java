@@ -16,6 +16,11 @@ public enum Shape {
   SMALL(500, 50),
   /// 1M audiences and 1,000 of them a household. Sizes fall so slowly that most can win a pick.
   GENTLE(125, 1_000),
+  /// 2M unrelated audiences of one size, give or take 3%, with resold copies and a thin tail.
+  LIKE(250, 50),
+  /// 1.2M unrelated audiences and 3,000 of them a household. Sizes fall more slowly than in
+  /// [#GENTLE].
+  CROWD(150, 3_000),
   /// Wide and easy: a steep catalog, whole households and repeated targets.
   CLASSIC_WIDE(500, 66.7),
   /// Deep, and easy in the same ways.
@@ -33,6 +38,11 @@ public enum Shape {
 
   public boolean isClassic() {
     return this == CLASSIC_WIDE || this == CLASSIC_DEEP;
+  }
+
+  /// Whether its audiences are [UnrelatedAudiences].
+  public boolean isUnrelated() {
+    return this == LIKE || this == CROWD;
   }
 
   /// The name on the command line.

@@ -25,6 +25,15 @@ public final class Sizes {
     return new Sizes(cuts, jitter);
   }
 
+  /// Families that each take their own share of the households.
+  static Sizes of(double[] shares, double jitter) {
+    double[] cuts = new double[shares.length + 1];
+    for (int rank = 0; rank < shares.length; rank++) {
+      cuts[rank + 1] = Math.min(1, cuts[rank] + shares[rank]);
+    }
+    return new Sizes(cuts, jitter);
+  }
+
   static Sizes zipf(int families, double jitter) {
     double span = StrictMath.log1p(families / ZIPF_OFFSET);
     double[] cuts = new double[families + 1];
