@@ -18,7 +18,7 @@ The hedger had to learn the rule too, or it would spend its candidates on the ne
 | one site's uplink at 1 Mbit/s | 20,000 rows | 1 to 3 s, in one domain | 3.9 to 5.9 s, but 37 and 84 s twice |
 | 80 ms, 50 Mbit/s | a million rows | in one domain within two batches | 2.7 to 11 s |
 
-The wrong guess was that one longest delay is enough before a second copy goes to a far domain. It shared the link with the first two, and an attempt that ran out of time began again from nothing. Now each copy under way adds a longest delay, and each attempt gets as much more time as those before it took.
+The wrong guess was that one longest delay is enough before a second copy goes to a far domain. It shared the link with the first two, and an attempt that ran out of time began again from nothing. Now each copy under way adds a longest delay, and each attempt gets as much more time as those before it took. With both changes, the first row's twelve batches took 3.3 to 6.5 s, in one run. They were not measured apart.
 
 ## Replicas
 

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -50,6 +51,27 @@ class SpareFoldersTest {
     assertThat(observation.copies(0)).hasSize(2);
     assertThat(GroupMoves.plan(observation, Set.of(), LagDetector.Verdict.NONE, new Capacity()))
         .isEmpty();
+  }
+
+  @Test
+  void aNodeWithAFolderIsNotDrainedWhileOnlyOneDomainHasAnotherCopy() {
+    assertThat(isDrainedWithout("n2")).isTrue();
+    assertThat(isDrainedWithout("n1", "n2")).isFalse();
+  }
+
+  private static boolean isDrainedWithout(String... silent) {
+    Observation all = holdersAt(NEWEST);
+    Map<String, Heartbeat.Report> answers = new HashMap<>(all.answers());
+    List.of(silent).forEach(answers::remove);
+    Layout draining = all.layout().with(all.layout().view().withDraining(List.of("n3")));
+    var state =
+        new ManifestMachine.State(
+            all.progress(), draining, all.manifest().boots(), all.manifest().log());
+    var observation = new Observation(state, answers, NEWEST);
+    return Statuses.of(Configs.of(4, 4, 1), observation, false, Optional.empty())
+        .nodes()
+        .getLast()
+        .drained();
   }
 
   private static Observation holdersAt(long applied) {

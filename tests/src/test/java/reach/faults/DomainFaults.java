@@ -46,11 +46,15 @@ record DomainFaults(LocalCluster cluster, Workload workload, DiskFaults disks) {
     inside.forEach(node -> cluster.network().delay(node, outside, UPLINK_DELAY));
     cluster.network().throttle(inside, outside, UPLINK_BYTES_PER_SECOND);
     dice.hold();
+    workload.demandBatch(gatewayAmong(inside));
     cluster.isolate(inside);
     disks.replaceDisks(inside.toArray(String[]::new));
     cluster.network().heal(false);
-    String gateway =
-        cluster.withRole("gateway").stream().filter(outside::contains).findFirst().orElseThrow();
-    workload.demandProgress(cluster.url(gateway), PROGRESS);
+    workload.demandProgress(gatewayAmong(outside), PROGRESS);
+  }
+
+  private String gatewayAmong(List<String> nodes) {
+    return cluster.url(
+        cluster.withRole("gateway").stream().filter(nodes::contains).findFirst().orElseThrow());
   }
 }
