@@ -109,7 +109,7 @@ public final class Main {
   /// Every command, with expected failures reported in one line and bugs with their stack trace.
   public static CommandLine commandLine(Class<?>... moreCommands) {
     // Numbers are read by programs and typed back, so they keep their digits in every language.
-    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
+    Locale.setDefault(Locale.ROOT);
     CommandLine commands = new CommandLine(new Main());
     for (Class<?> command : moreCommands) {
       commands.addSubcommand(command);

@@ -3,6 +3,8 @@ package reach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.DefaultLocale;
 
@@ -19,5 +21,8 @@ class MainTest {
     assertThat("%d".formatted(7)).isNotEqualTo("7");
     var _ = Main.commandLine();
     assertThat("%,d".formatted(7_000)).isEqualTo("7,000");
+    var printed = new StringWriter();
+    new PrintWriter(printed).printf("%d", 7);
+    assertThat(printed).hasToString("7");
   }
 }
