@@ -29,12 +29,14 @@ import reach.cluster.NodeConfig;
 /// @param table the system's list of mounts, which only Linux has
 /// @param planned the system's list of the mounts that it should have
 /// @param ownFolders folders on the machine's own disks
+/// @param forMounts the folders that the system sets aside for mount points
 record KnownMounts(
     Function<List<String>, Optional<String>> remembered,
     String gateway,
     Path table,
     Path planned,
-    List<Path> ownFolders) {
+    List<Path> ownFolders,
+    List<Path> forMounts) {
   private static final Pattern OCTAL = Pattern.compile("\\\\[0-3][0-7]{2}");
 
   /// These begin the catalog's notes, and a path follows.
@@ -70,7 +72,8 @@ record KnownMounts(
         config.self().name(),
         Path.of("/proc/self/mounts"),
         Path.of("/etc/fstab"),
-        List.of(Path.of("/"), config.data()));
+        List.of(Path.of("/"), config.data()),
+        List.of(Path.of("/mnt"), Path.of("/media")));
   }
 
   /// Refuses if the place seems to have lost its mount.
@@ -120,8 +123,13 @@ record KnownMounts(
               + " has no backup, though this cluster has made one there, so perhaps it is not mounted",
           place);
     }
-    // Nothing else is left of a mount that was never seen.
-    if (ownDisk && bare.contains(existing.toString()) && PathUtils.isEmptyDirectory(existing)) {
+    // Nothing else is left of a mount that was never seen. But a place that is itself an empty
+    // folder may have been made for the backups.
+    boolean madeForIt = existing.equals(real) && forMounts.stream().noneMatch(real::startsWith);
+    if (ownDisk
+        && !madeForIt
+        && bare.contains(existing.toString())
+        && PathUtils.isEmptyDirectory(existing)) {
       throw refusal(
           existing
               + " is an empty folder on the node's own disk, like a mount point that is not mounted",

@@ -12,8 +12,10 @@ import reach.base.Words;
 /// @param erasures how many have been committed at that level
 /// @param newestErasure the snapshot of the last of those, or 0
 /// @param places the one that was backed up to last comes last
-public record BackupPlaces(long erasures, long newestErasure, List<Place> places) {
-  public static final BackupPlaces NONE = new BackupPlaces(0, 0, List.of());
+/// @param hadPlace whether there has ever been one, though all may have been given up
+public record BackupPlaces(
+    long erasures, long newestErasure, List<Place> places, boolean hadPlace) {
+  public static final BackupPlaces NONE = new BackupPlaces(0, 0, List.of(), false);
 
   /// Each erasure is written to all, and a script may name a new folder for every backup.
   public static final int MAX_PLACES = 10;
@@ -82,7 +84,7 @@ public record BackupPlaces(long erasures, long newestErasure, List<Place> places
   }
 
   public BackupPlaces afterErasure(long snapshot) {
-    return new BackupPlaces(erasures + 1, snapshot, places);
+    return new BackupPlaces(erasures + 1, snapshot, places, hadPlace);
   }
 
   /// The place may be on another disk than before, so it is known to have only what this backup
@@ -121,16 +123,17 @@ public record BackupPlaces(long erasures, long newestErasure, List<Place> places
   }
 
   private BackupPlaces withPlaces(Stream<Place> changed) {
-    return new BackupPlaces(erasures, newestErasure, changed.toList());
+    List<Place> now = changed.toList();
+    return new BackupPlaces(erasures, newestErasure, now, hadPlace || !now.isEmpty());
   }
 
   /// What `status` says.
   ///
-  /// @param restored whether the cluster was filled from a backup
-  public List<String> warnings(boolean restored) {
-    if (restored && places.isEmpty() && erasures > 0) {
+  /// @param hasBackups whether the cluster has made a backup, or was filled from one
+  public List<String> warnings(boolean hasBackups) {
+    if (hasBackups && !hadPlace && erasures > 0) {
       return List.of(
-          "No place has the %s since the restore, so another restore would undo that. Back up, with --take-over for the same place."
+          "No place has the %s since the restore or upgrade, so a restore would undo that. Back up, after a restore with --take-over for the same place."
               .formatted(count(erasures)));
     }
     return places.stream()

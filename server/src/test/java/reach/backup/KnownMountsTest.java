@@ -65,7 +65,8 @@ class KnownMountsTest {
                 gateway,
                 table,
                 fstab,
-                List.of(ELSEWHERE, ownDisk))
+                List.of(ELSEWHERE, ownDisk),
+                List.of(temp.resolve("mnt")))
             .check(place, newest, newPlace)
             .after(newest, "b" + ++backups);
     notes.forgotten().forEach(catalog::remove);
@@ -99,7 +100,6 @@ class KnownMountsTest {
 
   @Test
   void aFolderOnTheMachinesOwnDiskThatHasLostItsBackupsMustBeDeclaredNew() throws IOException {
-    Files.createFile(share.resolve("other"));
     backUpToEmpty(share);
     backUp(share, false, false);
     assertThatThrownBy(() -> backUpToEmpty(share))
@@ -184,9 +184,10 @@ class KnownMountsTest {
 
   @Test
   void aFirstBackupToAMountThatIsAbsentAndUnlistedIsRefused() throws IOException {
-    for (Path place : List.of(share, share.resolve("reach"), share.resolve("reach/2027"))) {
+    Path point = Files.createDirectories(temp.resolve("mnt/a share"));
+    for (Path place : List.of(point, share.resolve("reach"), share.resolve("reach/2027"))) {
       assertThatThrownBy(() -> backUpToEmpty(place))
-          .hasMessageContainingAll(share.toString(), "not mounted", "--new-place");
+          .hasMessageContainingAll("a share is an empty", "not mounted", "--new-place");
     }
     mount(share);
     backUpToEmpty(share.resolve("reach"));
@@ -195,15 +196,16 @@ class KnownMountsTest {
   @Test
   void aFirstBackupNeedsNoFlagUnlessItsFolderLooksLikeAMountPoint() throws IOException {
     backUpToEmpty(temp.resolve("local"));
-    mount(temp);
     backUpToEmpty(share);
+    mount(temp);
+    backUpToEmpty(share.resolve("reach"));
   }
 
   @Test
   void anEmptyMountOfTheMachinesOwnDiskIsThere() throws IOException {
     mount(share);
     ownDisk = temp;
-    backUpToEmpty(share);
+    backUpToEmpty(share.resolve("reach"));
   }
 
   @Test

@@ -42,6 +42,14 @@ class BackupPlacesTest {
   }
 
   @Test
+  void aClusterWithOnlyOlderBackupsIsWarnedUntilItHasHadAPlace() {
+    BackupPlaces places = BackupPlaces.NONE.afterErasure(4);
+    assertThat(places.warnings(false)).isEmpty();
+    assertThat(places.warnings(true)).singleElement().asString().contains("1 erasure", "Back up");
+    assertThat(places.afterBackup(place("/a", 1, 5, 1)).forgetting(1).warnings(true)).isEmpty();
+  }
+
+  @Test
   void thePlaceWithTheOldestBackupMakesRoom() {
     BackupPlaces places = BackupPlaces.NONE;
     for (int run = 0; run < BackupPlaces.MAX_PLACES; run++) {

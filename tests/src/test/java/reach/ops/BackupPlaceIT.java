@@ -38,8 +38,6 @@ class BackupPlaceIT extends WithCluster {
     up("--port", TestPorts.reserve(), "--nodes", 3, "--groups", 1).succeeded();
     ingest("a");
     Path share = Files.createDirectory(temp.resolve("share"));
-    // An empty one would look like a bare mount point.
-    Files.createFile(share.resolve("other"));
     Files.createSymbolicLink(node(1).resolve("mount"), share);
     // n0 then both coordinates and saves the group.
     kill(2);

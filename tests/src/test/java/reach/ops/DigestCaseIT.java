@@ -17,7 +17,7 @@ class DigestCaseIT extends WithCluster {
         Files.writeString(
             temp.resolve("both.txt"), "9551F6AB".repeat(8) + "\n" + "9551f6ab".repeat(8) + "\n");
     Path md5 = Files.writeString(temp.resolve("md5.txt"), "9551f6ab".repeat(4) + "\n");
-    Path place = temp.resolve("place");
+    Path place = Files.createDirectory(temp.resolve("place"));
     up("--nodes", 1, "--port", TestPorts.reserve()).succeeded();
     run("digests", "--length", 64, "--case", "upper").succeeded();
     run("load", "--segment", "a", both).succeeded();

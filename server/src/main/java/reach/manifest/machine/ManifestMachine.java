@@ -841,7 +841,7 @@ public final class ManifestMachine implements StateMachine {
   }
 
   public synchronized List<String> erasureWarnings() {
-    return backupPlaces.warnings(layout.view().restore() != null);
+    return backupPlaces.warnings(layout.view().restore() != null || !backedUp.isEmpty());
   }
 
   public synchronized Layout layout() {
