@@ -14,11 +14,10 @@ A change that expires also dates the pairs that have no day. So it names the vot
 
 ## What counts as a jump
 
-A limit on each step lets many steps through. A fixed start of the count asks a sound cluster sooner or later, as the catalog's time stands still while each tick commits: at a hundredth slow, after 200 days (calculated).
-Crediting running time at a higher rate mends that, but then lets a jump of three days through late in a day.
-So `Drift` takes each step at face value, and forgives only older drift, by a third of the running time. A catalog that is up to a quarter slow never asks. Days are whole, so the limit is exact only to the time of day at which the date was last set.
+**One step of over two days.** While there is a rule, gateways follow the date every second, so running time explains one day of a step at most. That needs nothing stored, and is the same at both levels. It lets many small steps through, and asks needlessly after days without a gateway or an agreed date.
 
-Level 8 has nowhere to store the drift, and compares each step with two days.
+The option that lost added small steps up (`Drift`, in `79fd2e35`). The catalog stored how far the date had run ahead of its own time, and forgave a third of the running time, as that time stands still while each tick commits.
+It needed a new stored field, asked a cluster that is off at night every week or so (calculated), and stopped every test that moves the date a day at a time on its third day.
 
 ## What is not done
 

@@ -4,6 +4,6 @@
 
 **Cause.** The catalog's date followed any day that most voters showed.
 
-**Fix.** It follows only as far as its own running time explains, plus two days. Beyond that an operator confirms it. Everything that removes or drops pairs goes by the catalog's date, and new pairs get the voters'. See [the design](../date-jumps.md).
+**Fix.** It follows steps of up to two days, and an operator confirms a longer one. Everything that removes or drops pairs goes by the catalog's date, and new pairs get the voters'. See [the design](../date-jumps.md).
 
 **Tests.** `DateJumpTest`, and `ExpiryIT` through restarts.

@@ -191,7 +191,6 @@ public final class ExpiryClient {
   /// What a restore expires by a wrong date is still in its backup.
   private boolean needsConfirming(int day, Expiry state) {
     Restore restore = manifest.layout().view().restore();
-    return state.isJump(day, manifest.progress().timeMillis())
-        && (restore == null || restore.whole());
+    return state.isJump(day) && (restore == null || restore.whole());
   }
 }

@@ -1,7 +1,5 @@
 package reach.manifest;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -16,7 +14,6 @@ import reach.api.ExpiryRule;
 import reach.base.Reason;
 import reach.base.Words;
 import reach.change.Days;
-import reach.wire.FormatLevel;
 
 /// The cluster's date, its rules of expiry, and what is left to expire. It is immutable. The names
 /// of these types and their fields are a stored format.
@@ -30,14 +27,10 @@ import reach.wire.FormatLevel;
 /// @param digest of the rules, and 0 if there are none. A counter would give one number to two sets
 ///   of rules after the catalog had lost commits.
 /// @param sweeps at most one for each rule
-/// @param drift absent until the date is set at format level 9
-public record Expiry(
-    int today,
-    List<ExpiryRule> rules,
-    long digest,
-    List<Sweep> sweeps,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Drift drift) {
+public record Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep> sweeps) {
   public static final Expiry NONE = new Expiry(Days.NONE, List.of(), 0, List.of());
+
+  private static final int LONGEST_STEP_DAYS = 2;
 
   private static final Verdict STALE =
       Verdict.refuse(Reason.STALE, "the date, the rules of expiry or the load changed meanwhile");
@@ -92,11 +85,6 @@ public record Expiry(
     }
   }
 
-  /// With no drift known.
-  public Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep> sweeps) {
-    this(today, rules, digest, sweeps, null);
-  }
-
   /// Those of a request that depends on the rules alone.
   public Terms terms() {
     return new Terms(digest, null, null, null);
@@ -118,9 +106,6 @@ public record Expiry(
       if (each.position != null) {
         hash.putLong(each.position);
       }
-    }
-    if (drift != null) {
-      hash.putLong(drift.atMillis()).putLong(drift.aheadMillis());
     }
     return hash.getAsLong();
   }
@@ -159,29 +144,16 @@ public record Expiry(
                 && terms.loadRows == rowsOfLoad.applyAsLong(closing.load())));
   }
 
-  /// Whether a day is further ahead than the catalog's running time explains, so that clocks may be
-  /// wrong. Without a rule no pair is at risk.
-  public boolean isJump(int day, long nowMillis) {
-    return !rules.isEmpty() && driftOn(day, nowMillis).isTooLarge();
-  }
-
-  private Drift driftOn(int day, long nowMillis) {
-    return requireNonNullElse(drift, new Drift(nowMillis, 0)).after(day - today, nowMillis);
-  }
-
-  /// After a [Command.SetDate]. One that makes a jump was confirmed, so the drift starts anew.
-  public Expiry movedTo(int day, long nowMillis, int level) {
-    Drift next =
-        rules.isEmpty() || isJump(day, nowMillis)
-            ? new Drift(nowMillis, 0)
-            : driftOn(day, nowMillis);
-    return new Expiry(today, rules, digest, sweeps, level >= FormatLevel.THIRD ? next : null)
-        .on(day, nowMillis);
+  /// Whether a day is so far ahead that clocks may be wrong. While there is a rule, a running
+  /// cluster follows the date every second, so its running time explains one day at most. Without a
+  /// rule no pair is at risk.
+  public boolean isJump(int day) {
+    return !rules.isEmpty() && day - today > LONGEST_STEP_DAYS;
   }
 
   /// On another day, with a sweep for every rule.
   public Expiry on(int day, long nowMillis) {
-    var next = new Expiry(day, rules, digest, sweeps, drift);
+    var next = new Expiry(day, rules, digest, sweeps);
     return next.with(
         rules.stream()
             .map(
@@ -209,7 +181,7 @@ public record Expiry(
   public Expiry under(List<ExpiryRule> all) {
     HashStream64 hash = Hashing.xxh3_64().hashStream();
     all.forEach(rule -> hash.putString(rule.prefix()).putInt(rule.days()));
-    return new Expiry(today, all, all.isEmpty() ? 0 : hash.getAsLong(), List.of(), drift);
+    return new Expiry(today, all, all.isEmpty() ? 0 : hash.getAsLong(), List.of());
   }
 
   /// Once a request that was judged new is committed.
@@ -274,6 +246,6 @@ public record Expiry(
   }
 
   private Expiry with(Stream<Sweep> all) {
-    return new Expiry(today, rules, digest, all.toList(), drift);
+    return new Expiry(today, rules, digest, all.toList());
   }
 }

@@ -1,6 +1,5 @@
 package reach.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
@@ -17,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.ExpiryRule;
 import reach.base.Deadline;
-import reach.base.Json;
 import reach.change.Days;
 import reach.log.BlockParts;
 import reach.manifest.ChangeRequest;
@@ -142,47 +140,20 @@ class DateJumpTest extends WithStores {
         .contains("date");
   }
 
-  @Test
-  void smallJumpsAddUpAlsoAcrossACheckpoint() throws IOException {
-    begin(FormatLevel.THIRD);
-    add(day(-2), "web/newer");
-    for (int day = 1; day <= 2; day++) {
+  @ParameterizedTest
+  @ValueSource(ints = {FormatLevel.SECOND, FormatLevel.THIRD})
+  void stepsOfTwoDaysPassAndOneOfThreeWaits(int level) throws IOException {
+    begin(level);
+    for (int day = 2; day <= 10; day += 2) {
       showDay(day);
-      assertThat(days()).containsOnlyKeys("web/newer");
-      run(Duration.ofMinutes(10));
+      assertThat(days()).isEmpty();
+      add(day(day - 4), "web/old");
     }
-    server.machine.restore(server.machine.capture().get());
-
-    showDay(3);
-
-    assertThat(days()).containsOnlyKeys("web/newer");
-    json(confirm(3), 200);
-    assertThat(days()).isEmpty();
-  }
-
-  @Test
-  void aCatalogWhoseTimeRunsAFifthSlowNeverAsksButEarnsNoLargerJump() throws IOException {
-    begin(FormatLevel.THIRD);
-    for (int day = 1; day <= 100; day++) {
-      run(Duration.ofHours(19));
-      showDay(day);
-      assertThat(warnings()).isEmpty();
-    }
-
-    showDay(103);
-
-    assertThat(warnings()).hasSize(1);
-  }
-
-  @Test
-  void daysThatTheCatalogRanThroughAreNoJump() throws IOException {
-    begin(FormatLevel.THIRD);
-    run(Duration.ofDays(10));
 
     showDay(13);
+
     assertThat(days()).containsKey("web/old");
-    showDay(12);
-    assertThat(days()).isEmpty();
+    assertThat(warnings()).hasSize(1);
   }
 
   @Test
@@ -198,11 +169,10 @@ class DateJumpTest extends WithStores {
   }
 
   @Test
-  void anUpgradeNeitherConfirmsAJumpNorStoresDriftEarly() throws IOException {
+  void anUpgradeConfirmsNoJump() throws IOException {
     begin(FormatLevel.SECOND);
     showDay(40);
     assertThat(days()).containsKey("web/old");
-    assertThat(new String(Json.write(server.machine.expiry()), UTF_8)).doesNotContain("drift");
 
     server.machine.layout().members().forEach(member -> apply(new Command.Boot(member, null)));
     apply(new Command.RaiseLevel(FormatLevel.THIRD));
@@ -210,7 +180,6 @@ class DateJumpTest extends WithStores {
     assertThat(days()).containsKey("web/old");
     json(confirm(40), 200);
     assertThat(days()).isEmpty();
-    assertThat(server.machine.expiry().drift()).isNotNull();
   }
 
   @Test
@@ -273,11 +242,6 @@ class DateJumpTest extends WithStores {
 
   private void showDay(int sinceStart) {
     server.today = START.plusDays(sinceStart);
-  }
-
-  private void run(Duration time) {
-    long now = server.machine.progress().timeMillis();
-    apply(new Command.Tick(now, now + time.toMillis(), 3_600));
   }
 
   private void apply(Command command) {

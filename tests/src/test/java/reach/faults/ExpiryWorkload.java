@@ -171,8 +171,8 @@ final class ExpiryWorkload {
     awaitSweeps();
   }
 
-  /// Waits until a gateway with the right date shows no lag. Simulated days pass far faster than
-  /// the cluster's own time, so it confirms the date whenever such a gateway asks.
+  /// Waits until a gateway with the right date shows no lag. It confirms the date if such a gateway
+  /// asks, as after a step of three days.
   private void awaitSweeps() throws InterruptedException {
     long deadline = System.nanoTime() + SWEEP_LIMIT.toNanos();
     while (!showsNoLag(anyUrl())) {

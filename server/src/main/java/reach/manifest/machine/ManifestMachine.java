@@ -409,7 +409,7 @@ public final class ManifestMachine implements StateMachine {
       }
       case Command.SetDate(int from, int to) -> {
         if (from == expiry.today() && to != from) {
-          expiry = expiry.movedTo(to, timeline.timeMillis(), layout.view().level());
+          expiry = expiry.on(to, timeline.timeMillis());
         }
       }
       case Command.RestoreExpiry(long origin, var rules) -> {
