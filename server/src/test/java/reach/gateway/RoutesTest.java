@@ -213,7 +213,7 @@ class RoutesTest extends WithGateway {
             9,
             null,
             "1.2.3",
-            FormatLevel.FIRST);
+            FormatLevel.OLDEST);
     var status =
         new ClusterStatus(
             true,
@@ -228,7 +228,7 @@ class RoutesTest extends WithGateway {
             List.of(node),
             null,
             List.of(),
-            FormatLevel.FIRST);
+            FormatLevel.OLDEST);
     server.transport.serve(ClusterStatus.METHOD, (_, _) -> Versioned.write(status));
 
     assertThat(json(server.get("/v1/status"), 200).at("/nodes/0/groups").asInt()).isEqualTo(2);
@@ -248,7 +248,7 @@ class RoutesTest extends WithGateway {
       server.machine.apply(Versioned.write(new Envelope(0, new Command.Boot(member, null))));
     }
     assertThat(json(server.post("/v1/upgrade", ""), 200).path("level").asInt())
-        .isEqualTo(FormatLevel.FIRST);
+        .isEqualTo(FormatLevel.OLDEST);
   }
 
   @Test
