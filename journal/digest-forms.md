@@ -15,8 +15,9 @@ Three rules keep stored data's meaning, whatever an operator states:
 
 ## What an older cluster knows
 
-0.8.0 lists the hexadecimal lengths, and has one mark for all padded Base64. The mark has no length or alphabet, and is not set for unpadded Base64 or below level 8. No checkpoint says whether the cluster was ever at level 7, and erasures note no form.
-So the catalog can contradict an operator, but only an empty cluster can vouch for itself.
+0.8.0 lists the hexadecimal lengths, and has one mark for all padded Base64. The mark has no length or alphabet, and is not set for unpadded Base64 or below level 8. Erasures note no form.
+At first only an empty cluster vouched for itself, in the belief that no checkpoint says whether a cluster was ever at level 7. One does: a founding names the first spec and the level together, so a first spec with solver 8 means level 8 from the start. Such a cluster takes `hex` at its upgrade, if it has no mark, erasure or loss.
+The first spec is dropped one pin period after the next begins, and a checkpoint at level 8 has no room to remember it. `upgrade` then asks for the form.
 
 ## Options
 
@@ -25,7 +26,7 @@ Only the chosen design was built. The others were decided on what they would do 
 | option | outcome |
 |---|---|
 | The first batch sets the form | Dropped. A fixed `hex` has no race, and no user can see the difference. |
-| Take an upgraded cluster with no mark for `hex` | Dropped. A monthly Base64 feed from 0.7.0 would count twice, which it did not before. |
+| Take every upgraded cluster with no mark for `hex` | Dropped. A monthly Base64 feed from 0.7.0 would count twice, which it did not before. |
 | Refuse a new form until one is stated, and delete the samples | Dropped. It stops sound feeds such as UID2, and protects no cluster that has both forms already. |
 | Delete only the samples of batches in flight | Dropped. A cluster at level 8, or with no form stated, would be worse off than on 0.8.0. All the samples stay for `unknown` alone, and can go once an upgrade demands a form. |
 | Erase only the stored form | Dropped. It needs a check at the commit, a second list of earlier forms, and a merge in restores. Erasing all costs up to six fingerprints a digest in place of two: with 10M of 900M households erased, about 4% more households. It also removed the look-up of twins from `erase`. |

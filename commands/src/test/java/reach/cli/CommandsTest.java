@@ -21,10 +21,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
+import reach.api.DigestText;
 import reach.api.SegmentList;
 import reach.api.Selection;
 import reach.base.Json;
 import reach.client.FakeGateway;
+import reach.ops.UpgradeCommand;
 
 class CommandsTest {
   private static final String PLAN =
@@ -599,6 +601,18 @@ class CommandsTest {
         Files.writeString(folder.resolve("a.csv"), "q6urq6urq6urq6urq6urqw==\n").toString();
     assertThat(run(new EraseCommand(), 200, answer, list).code()).isOne();
     assertThat(run(new EraseCommand(), 200, answer, list, "--allow-unknown").code()).isOne();
+  }
+
+  @Test
+  void anUpgradeAsksForTheFormOfDigestsOnlyWhereItIsUnknown() throws IOException {
+    String answer = "{\"level\":9,\"lengths\":[],\"other_lengths\":\"lower\",\"forms\":[%s]}";
+    List<String> forms =
+        DigestText.LENGTHS.stream().map("{\"length\":%d,\"form\":\"hex\"}"::formatted).toList();
+    assertThat(run(new UpgradeCommand(), 200, answer.formatted("")).out())
+        .contains("level 9", "reach digests");
+    assertThat(run(new UpgradeCommand(), 200, answer.formatted(String.join(",", forms))).out())
+        .contains("level 9")
+        .doesNotContain("digests");
   }
 
   @Test

@@ -83,18 +83,21 @@ public record DigestUse(
             : Stream.concat(formsUsed(), other.formsUsed()).distinct().toList());
   }
 
+  public boolean addsBase64() {
+    return lookAlikes != null && lookAlikes.at(LoadDigests.BASE64) != 0;
+  }
+
   /// Below level 9 a gateway converted nothing, and did not note the length of its Base64.
   private Stream<FormUse> formsUsed() {
     if (forms != null) {
       return forms.stream();
     }
     DigestCases inHex = kept.union(folded).union(added);
-    boolean hasBase64 = lookAlikes != null && lookAlikes.at(LoadDigests.BASE64) != 0;
     return DigestText.LENGTHS.stream()
         .flatMap(
             length ->
                 Stream.of(DigestForm.HEX, DigestForm.BASE64)
-                    .filter(form -> form == DigestForm.HEX ? inHex.at(length) != 0 : hasBase64)
+                    .filter(form -> form == DigestForm.HEX ? inHex.at(length) != 0 : addsBase64())
                     .map(form -> new FormUse(new FormSetting(length, DigestForm.UNKNOWN), form)));
   }
 

@@ -39,6 +39,8 @@ import reach.manifest.Envelope;
 import reach.runtime.Versioned;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
+import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 
 /// Digests in hexadecimal and in Base64, in new clusters and in those of earlier releases.
 class DigestFormTest extends WithStores {
@@ -245,6 +247,38 @@ class DigestFormTest extends WithStores {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void soDoesOneThatWasFoundedAtLevel8AndHasHadNoBase64(boolean hasDigests) throws IOException {
+    String stored = hasDigests ? HEX : "h";
+    foundAt(FormatLevel.SECOND);
+    String ordinary = "0ujtsYcgvSTl8PAuAdqWYSMnLOw";
+    upgradeAfter(() -> List.of(stored, ordinary).forEach(this::add));
+    List.of(BASE64, URL, ordinary).forEach(this::add);
+    assertHolds("s", stored, HEX, ordinary);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"level 7", "Base64", "open load", "erasure", "both cases", "loss"})
+  void oneThatMayHaveAnotherFormWaitsForAnOperator(String cause) {
+    foundAt(cause.equals("level 7") ? FormatLevel.FIRST : FormatLevel.SECOND);
+    server.machine.apply(
+        Versioned.write(new Envelope(0, new Command.RaiseLevel(FormatLevel.SECOND))));
+    add("h");
+    switch (cause) {
+      case "Base64" -> add(URL);
+      case "open load" -> assertThat(load(URL)).isNotEmpty();
+      case "erasure" -> change("/v1/erasures", "{'households': ['h']}");
+      case "both cases" -> json(set("'length': 64, 'case': 'as_written'"), 200);
+      case "loss" ->
+          server.machine.apply(Versioned.write(new Envelope(0, new Command.RecordLoss(1))));
+      default -> {}
+    }
+    upgrade();
+    assertThat(server.machine.layout().view().level()).isEqualTo(FormatLevel.THIRD);
+    assertThat(server.get("/v1/digests").body()).doesNotContain("\"length\":64,\"form\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void anEarlierReleasesErasureFollowsItsDigestIntoTheStatedForm(boolean erasedInHex)
       throws IOException {
     String erased = erasedInHex ? HEX : BASE64;
@@ -339,6 +373,12 @@ class DigestFormTest extends WithStores {
 
   private void found() {
     server.machine.apply(Versioned.write(new Envelope(0, new Command.Found("first"))));
+  }
+
+  /// As the release of that level did, whose solver had the same number.
+  private void foundAt(int level) {
+    var found = new Command.Found("first", SketchSpec.DEFAULT.withSolver(level), level);
+    server.machine.apply(Versioned.write(new Envelope(0, found)));
   }
 
   private void upgradeAfter(Runnable earlier) {

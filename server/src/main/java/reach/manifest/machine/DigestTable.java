@@ -21,8 +21,11 @@ import reach.manifest.ChangeRequest.Fate;
 import reach.manifest.ChangeRequest.Stage;
 import reach.manifest.Command;
 import reach.manifest.DigestUse;
+import reach.manifest.History;
 import reach.manifest.LoadDigests;
+import reach.manifest.ManifestReader.ActiveSpec;
 import reach.manifest.Verdict;
+import reach.manifest.View;
 import reach.wire.FormatLevel;
 
 /// The cluster's [DigestSettings], to which every batch is held as it commits. The first change to
@@ -32,6 +35,9 @@ final class DigestTable {
   ///
   /// @param staged by open load
   record Stored(DigestSettings settings, TreeMap<Long, DigestUse> staged) {}
+
+  /// That of release 0.8.0, which founded its clusters at that level.
+  private static final int FIRST_SOLVER_OF_LEVEL_8 = 8;
 
   private DigestSettings settings = DigestSettings.NEW;
   private final TreeMap<Long, DigestUse> staged = new TreeMap<>();
@@ -80,11 +86,28 @@ final class DigestTable {
         length -> settings = settings.with(new FormSetting(length, DigestForm.HEX)));
   }
 
-  /// For an empty cluster that reaches that level, to which batches may be on their way.
+  /// Whether every change passed at format level 8 or later, where padded Base64 is noted, and no
+  /// note was lost. Only the first spec shows the founding release, for as long as it is kept.
+  static boolean hasNotedAllBase64(@Nullable History history, View view, Timeline timeline) {
+    ActiveSpec oldest = timeline.specs().getFirst();
+    return history != null
+        && history.ancestors().isEmpty()
+        && view.lostEras().isEmpty()
+        && oldest.number() == 1
+        && oldest.spec().solver() >= FIRST_SOLVER_OF_LEVEL_8;
+  }
+
+  /// For a cluster that reaches level 9 with all its Base64 noted, and to which batches may be on
+  /// their way. Base64 does not show in which case to write a length that is stored in both.
   void convertFromNowOn() {
-    if (settings.forms().isEmpty() && !settings.lists(BASE64)) {
-      DigestText.LENGTHS.forEach(
-          length -> changeForm(settings.formOf(length), DigestForm.HEX, false));
+    boolean hasBase64 =
+        settings.lists(BASE64)
+            || settings.lookAlikes().contains(BASE64)
+            || staged.values().stream().anyMatch(DigestUse::addsBase64);
+    if (settings.forms().isEmpty() && !hasBase64) {
+      DigestText.LENGTHS.stream()
+          .filter(length -> DigestUse.foldedBy(settings.caseOf(length)) != 0)
+          .forEach(length -> changeForm(settings.formOf(length), DigestForm.HEX, false));
     }
   }
 

@@ -295,9 +295,11 @@ public final class ManifestMachine implements StateMachine {
     return requests.erasures().any() || layout.view().restore() != null;
   }
 
-  /// Whether no digest can be stored or erased in any form.
+  /// Whether no digest can be erased in one form alone, or stored in a Base64 that was not noted.
   private boolean canConvertDigests() {
-    return layout.view().level() >= FormatLevel.THIRD && isEmpty() && !mayHaveErased();
+    return layout.view().level() >= FormatLevel.THIRD
+        && !mayHaveErased()
+        && (isEmpty() || DigestTable.hasNotedAllBase64(history, layout.view(), timeline));
   }
 
   private void checkInvariants() {
