@@ -3,6 +3,7 @@ package reach.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,33 @@ class FirstLevelTest {
           sound.start();
           awaitTheNextLevel(cluster);
           assertThat(sound.offers).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void theLevelWaitsForEveryGroupOncePeersAnswerAgain() {
+    stopped(
+        new Shape(6, 3, 3, 3, 1, 8, 6),
+        true,
+        cluster -> {
+          DifferingCopiesTest.refuseDigests(cluster, Reason.UNAVAILABLE);
+          List<SimNode> holders = cluster.holders(0);
+          holders.forEach(SimNode::start);
+          cluster.passSeconds(20);
+
+          cluster.network.forgery = (_, _) -> null;
+          cluster.network.slowness.put("shard.digest", Duration.ofMillis(300));
+          cluster.passSeconds(8);
+          assertThat(cluster.status().healthy()).isFalse();
+          assertThat(level(cluster)).isEqualTo(FormatLevel.FIRST);
+
+          cluster.await("the next level", () -> level(cluster) == FormatLevel.SECOND);
+          for (int group = 0; group < cluster.groups(); group++) {
+            for (SimNode holder : holders) {
+              assertThat(cluster.query(holder, group, cluster.progress().snapshot())).isNotNull();
+            }
+          }
+          cluster.network.slowness.clear();
         });
   }
 
@@ -145,11 +173,15 @@ class FirstLevelTest {
     return cluster.raft.truth.state().layout().view().level();
   }
 
-  /// Runs a script from when the shard nodes have been stopped.
   private static void stopped(boolean hasADate, Consumer<Cluster> script) {
+    stopped(THREE_HOLDERS, hasADate, script);
+  }
+
+  /// Runs a script from when the shard nodes have been stopped.
+  private static void stopped(Shape shape, boolean hasADate, Consumer<Cluster> script) {
     Cluster.simulate(
         Long.getLong("sim.first", 1),
-        THREE_HOLDERS,
+        shape,
         PlantedBug.NONE,
         cluster -> {
           cluster.raft.holding = Command.RaiseLevel.class::isInstance;
