@@ -9,6 +9,8 @@
 **Fix.** Data of level 7 now comes only after a full stop, when no gateway has sizes. If the cluster has ever had a date, a replica that is opened at that level gives no answer, step or backup until it agrees with every other holder.
 The leader raises the level only after that, so the level itself records that the comparison is due, and no restart can skip it. The audit stays, without its cases for a roll.
 
+At later levels a copy answers until it is seen to lose, and no longer. Finding the segments that differ comes before its rebuild, and took two minutes for 3,000 of them on a busy machine.
+
 **Options that lost.**
 
 | option | why not |
@@ -19,4 +21,4 @@ The leader raises the level only after that, so the level itself records that th
 
 **Cost.** Such a cluster answers no query until each copy has been read three times, at full speed.
 
-**Tests.** `FirstLevelTest`. It replaces a test that spoiled a gateway's table by hand, and was expected to fail.
+**Tests.** `FirstLevelTest`. It replaces a test that spoiled a gateway's table by hand, and was expected to fail. `DifferingCopiesTest.aCopyThatMustGiveWayAnswersNothingMeanwhile` is for later levels.

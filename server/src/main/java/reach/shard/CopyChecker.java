@@ -34,7 +34,7 @@ import reach.store.Store;
 ///
 /// A replica that was opened at format level 7 [answers nothing][Replica#awaitsComparison] until
 /// all copies agree, and the level rises only after that. So no answer, backup or gateway's sizes
-/// come from a copy that loses.
+/// come from a copy that loses. Any other replica answers nothing from when it is seen to lose.
 ///
 /// A loser's files stay until the new copy is installed. So if the sounder one is lost meanwhile,
 /// this one is [opened again][Salvage]. They stay longer if the winner cannot be [shown
@@ -94,9 +94,9 @@ final class CopyChecker {
             });
   }
 
-  /// Whether a replica awaits its comparison, or has been seen to differ from a peer that answers.
+  /// Whether a replica may not answer, or has been seen to differ from a peer that answers.
   boolean isInDoubt() {
-    return withAllHolders().anyMatch(each -> each.replica.awaitsComparison())
+    return withAllHolders().anyMatch(each -> !each.replica.mayAnswer())
         || pairings()
             .filter(each -> refused.getOrDefault(each, 0) < MOST_REFUSALS && !isStalled(each))
             .anyMatch(each -> comparisonOf(each).differs());
@@ -110,6 +110,7 @@ final class CopyChecker {
     refused.keySet().retainAll(all);
     stalled.keySet().forEach(peer -> probe(peer, all));
     all.stream().filter(this::agrees).forEach(each -> each.replica.noteAgreement());
+    all.forEach(each -> each.replica.setGivingWay(mustGiveWay(each)));
     List<Pairing> open =
         all.stream()
             .filter(each -> (!comparisonOf(each).isDone() || mustGiveWay(each)) && !isStalled(each))
@@ -140,8 +141,8 @@ final class CopyChecker {
       comparisons.put(next, comparison.again());
       return Timing.CHECK_PERIOD.dividedBy(open.size());
     }
-    if (next.replica.awaitsComparison()) {
-      // No query needs the cores yet.
+    if (!next.replica.mayAnswer() || mustGiveWay(next)) {
+      // The group is short of a copy until this ends.
       return Duration.ZERO;
     }
     long tookNanos = host.scheduler().clock().nanos() - startNanos;
@@ -183,7 +184,7 @@ final class CopyChecker {
   }
 
   /// An absent holder's vote is waited for until it counts as dead. A replica that has not answered
-  /// yet waits until that holder is back or replaced, since it may have the only sound copy.
+  /// yet waits until that holder is back or drained, since it may have the only sound copy.
   private boolean decides(Pairing pairing) {
     return pairingOf(pairing.replica).peers.stream()
         .filter(not(pairing.peers::contains))

@@ -61,6 +61,7 @@ final class Replica {
   private volatile Settled settled;
   private volatile boolean mayDiffer;
   private volatile boolean awaitsComparison;
+  private volatile boolean givingWay;
   private volatile long applied;
   private volatile long flushed;
   private volatile long diskBytes;
@@ -125,6 +126,15 @@ final class Replica {
 
   void noteAgreement() {
     awaitsComparison = false;
+  }
+
+  /// Whether it has lost a comparison, and is only still open to find the segments that differ.
+  void setGivingWay(boolean lost) {
+    givingWay = lost;
+  }
+
+  boolean mayAnswer() {
+    return !awaitsComparison && !givingWay;
   }
 
   void noteDaysElsewhere() {

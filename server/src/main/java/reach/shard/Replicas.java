@@ -71,7 +71,7 @@ final class Replicas {
   /// The same, for a caller that uses what it holds.
   Replica requireSound(int group) {
     Replica replica = require(group);
-    if (replica.awaitsComparison()) {
+    if (!replica.mayAnswer()) {
       throw new Refusal(
           Reason.UNAVAILABLE,
           "%s is comparing its replica of %s with the other copies, all of which must be up"

@@ -17,7 +17,7 @@ import reach.stream.LocalReplicas;
 record StreamedReplicas(Replicas replicas, Watermark newest) implements LocalReplicas {
   @Override
   public boolean has(int group) {
-    return replicas.find(group).filter(replica -> !replica.awaitsComparison()).isPresent();
+    return replicas.find(group).filter(Replica::mayAnswer).isPresent();
   }
 
   @Override

@@ -1,9 +1,11 @@
 package reach.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.sim.ScenarioTest.play;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -85,6 +87,37 @@ class DifferingCopiesTest {
           assertThat(sound.offers).isZero();
           cluster.await("a rebuild", () -> sound.offers > 0);
           dead.start();
+        });
+  }
+
+  /// It cannot be rebuilt before a gateway has named its segments.
+  @Test
+  void aCopyThatMustGiveWayAnswersNothingMeanwhile() {
+    play(
+        new Shape(6, 3, 3, 3, 1, 1, 6),
+        cluster -> {
+          cluster.await("truncation", () -> !cluster.progress().logIsWhole());
+          SimNode loser = cluster.holders(0).getLast();
+          cluster.network.lostCalls.add(List.of("" + loser, "names.lookup"));
+          loser.kill();
+          for (SimNode winner : cluster.holders(0).subList(0, 2)) {
+            winner.kill();
+            winner.overduePairs = 200;
+            winner.start();
+          }
+          loser.dated = true;
+          loser.start();
+          cluster.passSeconds(20);
+          assertThatThrownBy(() -> cluster.query(loser, 0, cluster.progress().snapshot()))
+              .hasMessageContaining("is comparing");
+          assertThat(cluster.status().healthy()).isFalse();
+          assertThat(cluster.query(cluster.holders(0).getFirst(), 0, cluster.progress().snapshot()))
+              .isNotNull();
+
+          loser.overduePairs = 200;
+          cluster.network.lostCalls.clear();
+          cluster.awaitHealthy();
+          assertThat(cluster.query(loser, 0, cluster.progress().snapshot())).isNotNull();
         });
   }
 
