@@ -9,11 +9,13 @@ import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.change.Days;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.Bulletin;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
+import reach.manifest.Command.Move;
 import reach.manifest.Layout;
 import reach.manifest.ManifestReader;
 import reach.manifest.Progress;
@@ -114,15 +116,18 @@ final class Reconciler {
     Set<String> gone = goneShards.update(nodes, observation::hasWorkingShardDisk);
     ages.update(state.progress());
     LagDetector.Verdict lag = lagging.update(observation);
-    var moves = GroupMoves.plan(observation, gone, lag, capacity);
+    List<Move> planned = GroupMoves.plan(observation, gone, lag, capacity);
+    List<Move> held = planned.stream().filter(move -> dropsUncompared(move, observation)).toList();
+    List<Move> moves = planned.stream().filter(move -> !held.contains(move)).toList();
     Optional<String> unservable =
         new Servability(observation, host.config().sharding(), unservable().isEmpty()).obstacle();
     ClusterStatus status =
         Statuses.of(host.config(), observation, !moves.isEmpty(), unservable)
             .withWarnings(room.warnings())
             .withWarnings(lag.warnings())
-            .withWarnings(moves.isEmpty() ? stuckDrains(observation) : List.of())
-            .withWarnings(moves.isEmpty() ? keptForItsDomain(observation, gone) : List.of())
+            .withWarnings(held.stream().map(Reconciler::awaited).distinct().toList())
+            .withWarnings(planned.isEmpty() ? stuckDrains(observation) : List.of())
+            .withWarnings(planned.isEmpty() ? keptForItsDomain(observation, gone) : List.of())
             .withWarnings(lingering.stream().map(Reconciler::stillHoldsBlocks).toList());
     retired.update(status);
     statusLog.update(status, observation);
@@ -166,6 +171,25 @@ final class Reconciler {
                     new Command.ReleaseBlocks(
                         state.progress().epoch(), node, state.progress().snapshot())));
     return status;
+  }
+
+  /// Whether a move would give up a copy that the others wait to be compared with, as they do below
+  /// level 8. It may be the only sound one, so only a drain gives it up.
+  private boolean dropsUncompared(Move move, Observation observation) {
+    Layout layout = observation.layout();
+    String outgoing = move.placement().outgoing();
+    return outgoing != null
+        && !layout.isDraining(outgoing)
+        && layout.view().level() < FormatLevel.SECOND
+        && machine.expiry().today() != Days.NONE
+        && move.placement().holders().stream()
+            .flatMap(node -> observation.shard(node).stream())
+            .anyMatch(shard -> shard.converting() != null);
+  }
+
+  private static String awaited(Move move) {
+    return "The copies on %s may be the only sound ones, so they stay until they have been compared. If that node cannot run or has no room, drain it."
+        .formatted(move.placement().outgoing());
   }
 
   /// For a round in which no move could be planned.

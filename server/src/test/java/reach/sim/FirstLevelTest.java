@@ -68,6 +68,28 @@ class FirstLevelTest {
   }
 
   @Test
+  void aSpareNodeDoesNotTakeThePlaceOfASoundCopyThatIsLate() {
+    stopped(
+        true,
+        cluster -> {
+          List<SimNode> holders = cluster.holders(0);
+          List<SimNode> harmed = holders.subList(0, 2);
+          harmed.forEach(holder -> holder.overduePairs = 200);
+          harmed.forEach(holder -> holder.dated = true);
+          harmed.forEach(SimNode::start);
+          SimNode spare = cluster.addNode();
+          spare.overduePairs = 200;
+          cluster.passSeconds(4 * Cluster.DEAD_SECONDS);
+          assertThat(cluster.holders(0)).isEqualTo(holders);
+
+          holders.getLast().start();
+          cluster.await("a warning", () -> isWarning(cluster));
+          holders.getLast().overduePairs = 200;
+          awaitTheNextLevel(cluster);
+        });
+  }
+
+  @Test
   void theLevelWaitsForEveryGroupOncePeersAnswerAgain() {
     stopped(
         new Shape(6, 3, 3, 3, 1, 8, 6),
@@ -95,13 +117,15 @@ class FirstLevelTest {
   }
 
   @Test
-  void theyGoOnOnceADeadHolderIsReplaced() {
+  void theyGoOnOnceADeadHolderIsDrained() {
     stopped(
         true,
         cluster -> {
           List<SimNode> holders = cluster.holders(0);
           holders.subList(0, 2).forEach(SimNode::start);
           var _ = cluster.addNode();
+          cluster.await("a warning", () -> waitsFor(cluster, holders.getLast()));
+          Operator.drain(cluster, holders.getLast());
           cluster.await("the next level", () -> level(cluster) == FormatLevel.SECOND);
           assertThat(cluster.query(holders.getFirst(), 0, cluster.progress().snapshot()))
               .isNotNull();
@@ -146,6 +170,11 @@ class FirstLevelTest {
               .contains(": segment " + FakeStore.OVERDUE_SEGMENT + ".", "kept on " + sound + ",");
           assertThat(ScenarioTest.files(sound, SimNode.SHARDS.resolve("kept-0-1"))).isNotEmpty();
         });
+  }
+
+  private static boolean waitsFor(Cluster cluster, SimNode holder) {
+    return cluster.status().warnings().stream()
+        .anyMatch(warning -> warning.startsWith("The copies on " + holder + " "));
   }
 
   private static boolean isWarning(Cluster cluster) {
