@@ -2,8 +2,11 @@ package reach.backup;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reach.base.Clock;
+import reach.base.Refusal;
+import reach.rpc.Refusals;
 
 /// Runs a task that may hang for good, as on a dead mount, once at a time and on a thread of its
 /// own. Those who ask during one attempt share the next.
@@ -17,12 +20,15 @@ final class Attempts {
 
   private final Clock clock;
   private final Runnable task;
+  private final Consumer<Refusal> onFailure;
   private @Nullable Attempt running;
   private @Nullable CompletableFuture<Void> next;
 
-  Attempts(Clock clock, Runnable task) {
+  /// @param onFailure hears of any exception, which would stop the node if it left the thread
+  Attempts(Clock clock, Runnable task, Consumer<Refusal> onFailure) {
     this.clock = clock;
     this.task = task;
+    this.onFailure = onFailure;
   }
 
   /// The end of an attempt that begins after this call, whether or not it succeeds.
@@ -53,6 +59,8 @@ final class Attempts {
             () -> {
               try {
                 task.run();
+              } catch (RuntimeException failure) {
+                onFailure.accept(Refusals.of(failure));
               } finally {
                 finish(attempt);
               }

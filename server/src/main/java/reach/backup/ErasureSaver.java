@@ -140,18 +140,17 @@ public final class ErasureSaver implements Loop.Step {
 
   private Attempts attemptsAt(Place place) {
     return attempts.computeIfAbsent(
-        place.id(), id -> new Attempts(host.scheduler().clock(), () -> attempt(id, place.name())));
+        place.id(),
+        id ->
+            new Attempts(
+                host.scheduler().clock(), () -> catchUp(id), refusal -> report(place, refusal)));
   }
 
-  private void attempt(String id, String name) {
-    try {
-      catchUp(id);
-    } catch (Refusal refusal) {
-      Deadline quiet = quietUntil.get(id);
-      if (quiet == null || quiet.passed()) {
-        quietUntil.put(id, host.scheduler().after(Timing.LOG_PERIOD));
-        LOG.warn("Erasures could not be saved in {}: {}", name, refusal.detail());
-      }
+  private void report(Place place, Refusal refusal) {
+    Deadline quiet = quietUntil.get(place.id());
+    if (quiet == null || quiet.passed()) {
+      quietUntil.put(place.id(), host.scheduler().after(Timing.LOG_PERIOD));
+      LOG.warn("Erasures could not be saved in {}: {}", place.name(), refusal.detail());
     }
   }
 

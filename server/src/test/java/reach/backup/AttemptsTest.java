@@ -3,8 +3,12 @@ package reach.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -15,7 +19,7 @@ class AttemptsTest {
 
   private final AtomicLong nanos = new AtomicLong();
   private final Semaphore place = new Semaphore(0);
-  private final Attempts attempts = new Attempts(nanos::get, place::acquireUninterruptibly);
+  private final Attempts attempts = new Attempts(nanos::get, place::acquireUninterruptibly, _ -> {});
 
   @AfterEach
   void endTheThreads() {
@@ -32,6 +36,21 @@ class AttemptsTest {
     assertThat(second).isNotDone();
     place.release();
     assertThat(second).succeedsWithin(WAIT);
+  }
+
+  @Test
+  void aListingThatFailsPartwayIsReportedAndTriedAgain() {
+    List<String> reports = new CopyOnWriteArrayList<>();
+    var failing =
+        new Attempts(
+            nanos::get,
+            () -> {
+              throw new UncheckedIOException(new IOException("Stale file handle"));
+            },
+            refusal -> reports.add(refusal.detail()));
+    assertThat(failing.request()).succeedsWithin(WAIT);
+    assertThat(failing.request()).succeedsWithin(WAIT);
+    assertThat(reports).hasSize(2).allMatch(report -> report.contains("Stale file handle"));
   }
 
   @Test
