@@ -25,7 +25,7 @@ public record VotedDate(int day, Expiry state) {
     return unconfirmedDays() == 0
         ? List.of()
         : List.of(
-            "Expiry waits, because the date has jumped from %1$s to %2$s. If today is %2$s in UTC, run `reach expire --confirm-date %2$s`, which removes what is due by then for good. Otherwise mend the voters' clocks."
+            "Expiry waits, because the date has jumped from %1$s to %2$s. If today is %2$s in UTC, run `reach expire --confirm-date %2$s`, which removes what is due by then for good. If the clocks were behind until now, first send that time's batches again. If the date is wrong, mend the voters' clocks."
                 .formatted(Days.dateOf(state.today()), Days.dateOf(day)));
   }
 }

@@ -165,7 +165,7 @@ class DateJumpTest extends WithStores {
     showDay(0);
 
     assertThat(days()).containsOnlyKeys("web/old", "web/new");
-    assertThat(warnings()).hasSize(1);
+    assertThat(warnings()).singleElement().asString().contains("batches again");
   }
 
   @Test
