@@ -19,7 +19,8 @@ class AttemptsTest {
 
   private final AtomicLong nanos = new AtomicLong();
   private final Semaphore place = new Semaphore(0);
-  private final Attempts attempts = new Attempts(nanos::get, place::acquireUninterruptibly, _ -> {});
+  private final Attempts attempts =
+      new Attempts(nanos::get, place::acquireUninterruptibly, _ -> {});
 
   @AfterEach
   void endTheThreads() {
