@@ -77,7 +77,7 @@ On a new draw, with up to 30,000 rows, 15 were refused. Each has one or two IDs 
 
 A number of three or more digits may also count the header and the trailer. A trailer that counts nothing is a valid ID of another source, and stays a limit.
 
-A list of labels was later added for `TRL999`, and then caught every trailer in the tests by itself. So 0.9.0 keeps only that, and is 70 lines shorter. A trailer with another label, such as `X0006`, now loads as one household.
+A list of labels was later added for `TRL999`, and then caught every trailer in the tests by itself. Keeping only that list was tried, and let `X0006`, `CNT0006` and `T0012345` load as households. So either a label or the count marks a trailer.
 
 ## Cost
 

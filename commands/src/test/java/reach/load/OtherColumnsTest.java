@@ -24,7 +24,10 @@ class OtherColumnsTest {
     "political_affiliation,D,I",
     "payment_method,C,D",
     "first_name,Ana,Del",
-    "origin,JFK,DEL"
+    "origin,JFK,DEL",
+    "sales_rep,Ana,Del",
+    "event,Viewed,Removed from shopping cart",
+    "test_group,A,D"
   })
   void oneWithASubjectOfItsOwnIsIgnored(String column, String one, String other) {
     assertThat(load(column, one, other).saved()).containsExactly("a>h1", "a>h2");
@@ -41,7 +44,23 @@ class OtherColumnsTest {
     "rec_type,I,D",
     "RECORDTYPE,I,D",
     "_c2,ins,del",
-    "sync_mode,add,drop"
+    "sync_mode,add,drop",
+    "event,Added to Spring Sale,Removed from Spring Sale",
+    "event,Viewed,Removed from Cart Abandoners",
+    "event,Newsletter Subscribed,Newsletter Unsubscribed",
+    "event,Journey Entered,Journey Exited",
+    "event,Lead Added,Lead Removed",
+    "enrollment_end_date,,2026-01-09",
+    "cohort_exit_date,,2026-01-09",
+    "aktion,A,D",
+    "tipo_operacion,I,D",
+    "richtung,+,-",
+    "aktion,add,del",
+    "feed_action,A,D",
+    "action_name,A,R",
+    "import_mode,I,D",
+    "upload_type,ADD,DROP",
+    "order_action,A,D"
   })
   void oneThatMaySpeakOfThePairIsNot(String column, String one, String other) {
     assertThat(load(column, one, other).refusal()).contains("--ignore-column");

@@ -19,6 +19,10 @@ public final class ChangeCodes {
   /// Under a name with a subject of its own, fewer letters are rather grades, parties or flights.
   private static final Pattern ONLY_OF_CHANGES = Pattern.compile("DIU|AC?D(M|U|MU)|CDR?U");
 
+  /// Each stands for its first letter.
+  private static final Pattern SHORT_FORM =
+      Pattern.compile("(?i)add(ed)?|ins(ert(ed)?)?|upd(ated?)?|mod|chg|del|drop(ped)?");
+
   /// Spreadsheets write these in their user's language, and Access writes -1 for yes.
   private static final Pattern YES =
       Pattern.compile("(?iu)yes|true|wahr|waar|vrai|vero|verdad(ero|eiro)|ja|oui|s[iíì]|sim|-1");
@@ -45,14 +49,14 @@ public final class ChangeCodes {
     private final Function<String, BadInput> refusal;
     private final SortedSet<String> codes = new TreeSet<>();
     private final Flag flag;
-    private final Pattern ofChanges;
+    private final String name;
     private boolean hasOtherValues;
     private boolean isUnsorted;
     private String last = "";
     private long values;
 
     private Column(String name, Flag flag, Function<String, BadInput> refusal) {
-      ofChanges = Subjects.lacksOwn(name) ? OF_CHANGES : ONLY_OF_CHANGES;
+      this.name = name;
       this.flag = flag;
       this.refusal = refusal;
     }
@@ -71,7 +75,7 @@ public final class ChangeCodes {
           && (flag.isTelling() ? WORDS : GAP).matcher(value).matches()) {
         return;
       }
-      hasOtherValues |= value.length() > 1;
+      hasOtherValues = hasOtherValues || (value.length() > 1 && !SHORT_FORM.matcher(value).matches());
       if (!hasOtherValues && !value.isEmpty()) {
         String code = String.valueOf(Character.toUpperCase(value.charAt(0)));
         isUnsorted |= !codes.add(code) && !code.equals(last);
@@ -84,6 +88,7 @@ public final class ChangeCodes {
 
     private void judge() {
       String all = String.join("", codes);
+      Pattern ofChanges = Subjects.explains(name, all) ? ONLY_OF_CHANGES : OF_CHANGES;
       if (!hasOtherValues && (ofChanges.matcher(all).matches() || flag.endsSomeRow(all))) {
         throw refusal.apply(
             "has only %s, which may mark rows as %s"

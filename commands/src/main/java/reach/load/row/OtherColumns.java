@@ -33,20 +33,24 @@ public final class OtherColumns {
       Pattern.compile(
           "delet(?!t)|remov(?!ie)|expir|opt(ed)?out|\\bopt(ed)? out|un ?subscri|suppress|tombstone"
               + "|ttl(?![ei])|\\b(valid|effective|eff|active) (to|through|thru|till|end)\\b"
-              + "|(^|\\b(\\w{1,3}|%s) )".formatted(Subjects.OF_PAIR)
-              + "(end(s|ed)?|exit(ed)?|left|revoked|deactivated|terminat(ed|ion))"
+              + "|(?<!\\b%s )".formatted(Subjects.OF_OTHERS)
+              + "\\b(end(s|ed)?|exit(ed)?|left|revoked|deactivated|terminat(ed|ion))"
               + " ?(date|datetime|dt|dttm|day|time|timestamp|ts|at|on)\\b");
 
-  private static final String REMOVAL =
-      "remov(e|ed|al)|delet(e|ed|ion)|exit(ed)?|expired?|unsubscribed?|opt(ed)? ?out|revoked?"
-          + "|inactive|ended|deactivated|suppressed";
+  private static final String REMOVED =
+      "removed|deleted|exited|expired|unsubscribed|opted ?out|revoked|deactivated|suppressed";
 
-  /// Matches a value's words. They may say what was left or why, as `Audience Exited` does, while
-  /// `Expired Warranty`, `Product Removed` and `remove_from_cart` are about other things.
+  private static final String REMOVAL =
+      REMOVED + "|remov(e|al)|delet(e|ion)|exit|expire|inactive|unsubscribe|opt ?out|ended|revoke";
+
+  /// Matches a value's words. They may say what was left or why, as `Audience Exited` and `Removed
+  /// from Spring Sale` do, while `Expired Warranty`, `Hair Removal`, `Product Removed` and
+  /// `remove_from_cart` are about other things.
   private static final Pattern REMOVING_VALUE =
       Pattern.compile(
-          "(%1$s ){0,2}(%2$s)( (from( \\w+){0,2} (%1$s|group|cohort)|from all|by|of|audience|segment|list)\\b.*)?"
-              .formatted(Subjects.OF_PAIR, REMOVAL));
+          "((%s ){0,2}(%s)|((?!(no[tn]?|never) )\\w+ ){1,2}(?<!\\b%s )(%s))"
+                  .formatted(Subjects.OF_PAIR, REMOVAL, Subjects.OF_OTHERS, REMOVED)
+              + "( (from(?!.* %s$)|by|of|audience|segment|list)\\b.*)?".formatted(Subjects.OF_OTHERS));
 
   /// These are also a first name, an airport and a noun, so they count only by the column's name.
   private static final Pattern SHORT_REMOVAL = Pattern.compile("del|drop(ped)?");

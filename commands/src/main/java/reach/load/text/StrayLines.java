@@ -28,12 +28,13 @@ final class StrayLines {
   /// In a shorter file of pairs, a new segment is no sign of anything.
   private static final int FEWEST_BESIDE_SEGMENTS = 4;
 
+  private static final int FEWEST_ABOVE_COUNT = 3;
   private static final int CELLS_COMPARED = 500;
 
   /// The labels with which programs start a closing record.
   private static final Pattern TRAILER =
       Pattern.compile(
-          "(?i)(trl|trlr|trailer|[tz](?=0000)|eof|end|ftr|footer|total|count|rows)[\\W_]?\\d+");
+          "(?i)(trl|trlr|trailer|eof|ftr|footer)[\\W_]?\\d+");
 
   private final IdColumns columns;
   private final ReadOptions options;
@@ -198,16 +199,29 @@ final class StrayLines {
     }
   }
 
-  /// Whether no other ID has its label. A random code may spell one, but hardly before zeros.
+  /// Whether it has a trailer's label or count, and no other ID has that label. A random code may
+  /// spell either, but hardly with zeros.
   private boolean isTrailer(String household) {
-    return !household.isEmpty()
-        && "CEFRTZ".indexOf(household.charAt(0)) >= 0
-        && TRAILER.matcher(household).matches()
+    return (hasTrailersLabel(household) || countsRows(household))
         && (household.contains("00") || !shape.isAsRandom(household))
         && !IdShape.stem(lastHousehold).equals(IdShape.stem(household))
         && households.stream()
             .noneMatch(
                 id -> !id.equals(household) && IdShape.stem(id).equals(IdShape.stem(household)));
+  }
+
+  private static boolean hasTrailersLabel(String id) {
+    return !id.isEmpty() && "TEF".indexOf(id.charAt(0)) >= 0 && TRAILER.matcher(id).matches();
+  }
+
+  /// As `X0006` does below six codes. IDs that number their rows, as `h-9` and `h-10` may, do not.
+  private boolean countsRows(String id) {
+    if (rows < FEWEST_ABOVE_COUNT || !RowCount.ends(id, rows)) {
+      return false;
+    }
+    int label = RowCount.labelLength(id);
+    return !(label == RowCount.labelLength(lastHousehold) && id.regionMatches(0, lastHousehold, 0, label))
+        && !(shape.isAsRandom(id) && RowCount.ends(lastHousehold, rows - 1));
   }
 
   /// The user who names a list's one column says that its first line is no header, and with
