@@ -509,13 +509,19 @@ class Copier:
             for name, data in ("key", message.key()), ("value", message.value()):
                 letter[name] = None if data is None else base64.b64encode(data).decode()
             self.dead_letters.append(json.dumps(letter) + "\n")
-        elif NO_HOUSEHOLD.fullmatch(cause):
+        elif NO_HOUSEHOLD.fullmatch(cause) and not self.may_name_household(message):
             log(f"skipped {place_of(message)}: {cause}")
         else:
             stop(
                 f"the message at {place_of(message)} cannot be saved: {cause}. It is {repr(message.value())[:200]}."
                 " To set such messages aside and go on, pass --dead-letters FILE."
             )
+
+    def may_name_household(self, message):
+        """Whether its key or another field may have what its household lacks, as a database's deletions have only a key."""
+        fields = fields_of(message)
+        has_own_key = message.key() and message.key() != str(fields["household"]).encode()
+        return has_own_key or not fields.keys() <= {*FIELDS, *self.options.ignore_field}
 
     def changes_of(self, messages):
         for message in messages:

@@ -4,6 +4,6 @@
 
 **Cause.** A bad message was taken to be rare and worthless. A producer's mistake makes all of them bad, and each is a change that could be mended.
 
-**Fix.** It stops at any message that it cannot save. With `--dead-letters FILE` it appends those to the file, and syncs it before it commits. Only a message whose household is empty or a null marker is still dropped, since it names no pair.
+**Fix.** It stops at any message that it cannot save. With `--dead-letters FILE` it appends those to the file, and syncs it before it commits. Only a message whose household is empty or a null marker is still dropped, and only if no key or unknown field may name one. Without that condition, a deletion that had its household only in its key was lost.
 
 **Test.** `KafkaConsumerIT.aMessageThatCannotBeSavedStopsItUntilItHasAPlaceForThose`.

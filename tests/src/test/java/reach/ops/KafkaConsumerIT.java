@@ -567,6 +567,20 @@ class KafkaConsumerIT extends WithCluster {
   }
 
   @Test
+  void aRemovalWhoseHouseholdIsOnlyInItsKeyOrAnotherFieldIsNotSkipped() throws Exception {
+    String unnamed = message("s", "", "remove");
+    for (String removal :
+        List.of(
+            "a" + unnamed,
+            "a" + message("s", "NULL", "remove").substring("NULL".length()),
+            unnamed.replace("}", ", \"household_id\": \"a\"}"))) {
+      Files.writeString(temp.resolve("partition-0"), removal + "\n");
+      assertThat(refusal()).contains("offset 0 of partition 0", "--dead-letters");
+      assertThat(committed()).isEqualTo("0");
+    }
+  }
+
+  @Test
   void everyPartitionKeepsItsSignHoweverManyOthersThereAreAndHoweverBusy() throws Exception {
     int partitions = 300;
     IntFunction<String> allAt = offset -> (offset + " ").repeat(partitions).strip();
