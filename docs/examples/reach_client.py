@@ -24,6 +24,7 @@ class Refused(Exception):
         super().__init__(problem["detail"])
         self.status = status
         self.bad_rows = problem.get("bad_rows", [])
+        self.unknown_segments = problem.get("unknown_segments", [])
         self.unpriced_segments = problem.get("unpriced_segments", [])
 
 
@@ -38,6 +39,17 @@ def answer_to(request, timeout):
                 error.msg = json.load(error)["detail"]  # A proxy's answer has none.
             raise
         raise Refused(error.code, json.load(error)) from None
+
+
+def without(target, empty):
+    """The same households, without naming some segments that have none. None if the target needs one of those."""
+    def left(ids):
+        return [left(each) if isinstance(each, list) else each for each in ids if each not in empty]
+
+    rest = {field: left(ids) for field, ids in target.items()}
+    all_of = rest.get("all_of", [])
+    needs_one = len(all_of) < len(target.get("all_of", [])) or [] in all_of or (target.get("any_of") and not rest["any_of"])
+    return None if needs_one else rest
 
 
 class Reach:
@@ -182,9 +194,20 @@ class Reach:
         return self.ask("/v1/reach", {"segments": segments, **question})
 
     def recount(self, plan, **question):
-        """Counts a saved plan's picks and target on the newest data, without picks that are gone."""
-        saved = {"target": plan["question"].get("target"), "skip_unknown": True}
-        return self.count([pick["id"] for pick in plan["segments"]], **{**saved, **question})
+        """Counts a saved plan's picks and target on the newest data, without segments that are gone.
+
+        `unmatched` lists those. It is refused if the target has no household without them.
+        """
+        picks, target, lost = [pick["id"] for pick in plan["segments"]], plan["question"].get("target"), []
+        while True:
+            try:
+                answer = self.count(picks, **{"target": target, "skip_unknown": True, **question})
+                return {**answer, "unmatched": answer.get("unmatched", []) + lost}
+            except Refused as refusal:
+                left = without(target or {}, refusal.unknown_segments)
+                if left in (None, target or {}):
+                    raise
+                target, lost = left, lost + refusal.unknown_segments
 
     def ask(self, path, question):
         timeout = question.get("timeout_ms", 30_000) / 1000 + 35

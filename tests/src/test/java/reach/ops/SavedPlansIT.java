@@ -62,6 +62,8 @@ class SavedPlansIT extends WithCluster {
       assertThat(launch("count", "--plan", inside).err())
           .contains("no household is in the target of");
       assertThat(launch("count", "--plan", outside, "--none-of", "typo").exit()).isEqualTo(1);
+      assertThat(recountInPython(outside).succeeded()).contains("100 ['old']");
+      assertThat(recountInPython(inside).err()).contains("Refused", "old");
     }
     assertThat(launch("count", "a/1", "a/3").err()).contains("a/3");
     assertThat(launch("count", "a/1", "a/3", "--skip-unknown").succeeded()).contains("Reach: 100 ");
@@ -78,6 +80,19 @@ class SavedPlansIT extends WithCluster {
     Path example = Outcome.LAUNCHER.resolveSibling("docs/examples/reach_client.py");
     assertThat(Outcome.ofProcess(temp, "python3", example, dir()).succeeded())
         .contains("dropping example/news would lose 500");
+  }
+
+  private Outcome recountInPython(Path plan) throws Exception {
+    String script =
+        """
+        import json, sys
+        sys.path.insert(0, sys.argv[1])
+        from reach_client import Reach
+        answer = Reach.in_folder(sys.argv[2]).recount(json.load(open(sys.argv[3])))
+        print(answer["reach"], answer["unmatched"])
+        """;
+    Path examples = Outcome.LAUNCHER.resolveSibling("docs/examples");
+    return Outcome.ofProcess(temp, "python3", "-B", "-c", script, examples, dir(), plan);
   }
 
   private Path save(String name, String options) throws Exception {
