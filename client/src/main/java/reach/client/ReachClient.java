@@ -53,6 +53,7 @@ import reach.api.Waiver;
 import reach.api.When;
 import reach.base.Json;
 import reach.base.Pools;
+import reach.base.Refusal;
 import tools.jackson.databind.node.ObjectNode;
 
 /// Calls a cluster through whichever of its gateways answers.
@@ -128,7 +129,17 @@ public final class ReachClient implements AutoCloseable {
 
   /// The answer to a plan, exactly as the gateway sent it.
   public byte[] planJson(PlanRequest request) {
-    return ask("/v1/plans", request, request.when());
+    try {
+      return ask("/v1/plans", request, request.when());
+    } catch (Refusal refusal) {
+      // Those are the words of a gateway of 0.8.0, to a user who wrote no JSON.
+      if (request.usesUnions() && refusal.detail().endsWith(" must be an object")) {
+        throw new Refusal(
+            refusal.reason(),
+            "the gateway runs release 0.8.0, which takes only one set of words, and no excluded words beside an excluded prefix; ask again once it is upgraded");
+      }
+      throw refusal;
+    }
   }
 
   public ReachAnswer reach(ReachRequest request) {

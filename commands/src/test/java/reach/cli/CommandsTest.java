@@ -265,6 +265,15 @@ class CommandsTest {
     assertThat(excluding("segment,note\ncars,\"Game\nAutos|Used,55\"\n").err()).contains("swallow");
   }
 
+  @Test
+  void aGatewayThatIsTooOldForSeveralSelectionsIsNamedAsTheCause() throws IOException {
+    String problem =
+        "{\"type\": \"urn:reach:problem:malformed\", \"detail\": \"exclude must be an object\"}";
+    Run run =
+        run(new PlanCommand(), 400, problem, "--exclude-words=health", "--exclude-prefix=zenith/");
+    assertThat(run.err()).contains("runs release 0.8.0");
+  }
+
   private Run excluding(String list) throws IOException {
     var segments = new TreeSet<>(List.of("Autos"));
     return run(

@@ -75,7 +75,8 @@ public final class ChangeCodes {
           && (flag.isTelling() ? WORDS : GAP).matcher(value).matches()) {
         return;
       }
-      hasOtherValues = hasOtherValues || (value.length() > 1 && !SHORT_FORM.matcher(value).matches());
+      hasOtherValues =
+          hasOtherValues || (value.length() > 1 && !SHORT_FORM.matcher(value).matches());
       if (!hasOtherValues && !value.isEmpty()) {
         String code = String.valueOf(Character.toUpperCase(value.charAt(0)));
         isUnsorted |= !codes.add(code) && !code.equals(last);

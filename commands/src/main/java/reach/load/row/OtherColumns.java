@@ -50,7 +50,8 @@ public final class OtherColumns {
       Pattern.compile(
           "((%s ){0,2}(%s)|((?!(no[tn]?|never) )\\w+ ){1,2}(?<!\\b%s )(%s))"
                   .formatted(Subjects.OF_PAIR, REMOVAL, Subjects.OF_OTHERS, REMOVED)
-              + "( (from(?!.* %s$)|by|of|audience|segment|list)\\b.*)?".formatted(Subjects.OF_OTHERS));
+              + "( (from(?!.* %s$)|by|of|audience|segment|list)\\b.*)?"
+                  .formatted(Subjects.OF_OTHERS));
 
   /// These are also a first name, an airport and a noun, so they count only by the column's name.
   private static final Pattern SHORT_REMOVAL = Pattern.compile("del|drop(ped)?");

@@ -27,10 +27,13 @@ final class Subjects {
           + "|tier|grade|band|rating|rank|zone|score)s?";
 
   private static final Pattern OWN_SUBJECT =
-      Pattern.compile("\\b%s(type|code|cd|id|letter|name)?\\b|(tier|grade|band|rating|party)$".formatted(OF_OTHERS));
+      Pattern.compile(
+          "\\b%s(type|code|cd|id|letter|name)?\\b|(tier|grade|band|rating|party)$"
+              .formatted(OF_OTHERS));
 
   /// These name an experiment's arms or grades, unless a letter is an `I` or a `U`.
-  private static final Pattern VAGUE_SUBJECT = Pattern.compile("(class|level|variant|group|cohort)$");
+  private static final Pattern VAGUE_SUBJECT =
+      Pattern.compile("(class|level|variant|group|cohort)$");
 
   /// A short word may be any abbreviation, and one with a digit only numbers its column.
   private static final Pattern NO_SUBJECT = Pattern.compile(OF_PAIR + "|.{0,3}|.*\\d.*");
@@ -53,7 +56,9 @@ final class Subjects {
     String words = words(name);
     return !OF_A_LOG.matcher(words).find()
         && (OWN_SUBJECT.matcher(words).find()
-            || (VAGUE_SUBJECT.matcher(words).find() && !letters.contains("I") && !letters.contains("U")));
+            || (VAGUE_SUBJECT.matcher(words).find()
+                && !letters.contains("I")
+                && !letters.contains("U")));
   }
 
   /// Whether one word is that of a log of changes, or all may be of the pair. A name may have been

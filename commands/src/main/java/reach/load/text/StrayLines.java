@@ -33,8 +33,7 @@ final class StrayLines {
 
   /// The labels with which programs start a closing record.
   private static final Pattern TRAILER =
-      Pattern.compile(
-          "(?i)(trl|trlr|trailer|eof|ftr|footer)[\\W_]?\\d+");
+      Pattern.compile("(?i)(trl|trlr|trailer|eof|ftr|footer)[\\W_]?\\d+");
 
   private final IdColumns columns;
   private final ReadOptions options;
@@ -220,7 +219,8 @@ final class StrayLines {
       return false;
     }
     int label = RowCount.labelLength(id);
-    return !(label == RowCount.labelLength(lastHousehold) && id.regionMatches(0, lastHousehold, 0, label))
+    return !(label == RowCount.labelLength(lastHousehold)
+            && id.regionMatches(0, lastHousehold, 0, label))
         && !(shape.isAsRandom(id) && RowCount.ends(lastHousehold, rows - 1));
   }
 

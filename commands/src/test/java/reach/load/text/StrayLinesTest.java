@@ -134,7 +134,17 @@ class StrayLinesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"TRL0000006", "TRL0000007", "T000008", "EOF6", "COUNT6", "X0006", "T006", "CNT0006", "TRAILER202701080000006"})
+      strings = {
+        "TRL0000006",
+        "TRL0000007",
+        "T000008",
+        "EOF6",
+        "COUNT6",
+        "X0006",
+        "T006",
+        "CNT0006",
+        "TRAILER202701080000006"
+      })
   void aTrailerThatCountsTheRowsIsNoHouseholdAmongCodes(String trailer) {
     List<String> lists = new ArrayList<>(lists(6));
     lists.add(lines(6, n -> "CUS%07d".formatted(n + 1)));
