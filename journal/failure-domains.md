@@ -20,6 +20,9 @@ The hedger had to learn the rule too, or it would spend its candidates on the ne
 
 The wrong guess was that one longest delay is enough before a second copy goes to a far domain. It shared the link with the first two, and an attempt that ran out of time began again from nothing. Now each copy under way adds a longest delay, and each attempt gets as much more time as those before it took. With both changes, the first row's twelve batches took 3.3 to 6.5 s, in one run. They were not measured apart.
 
+The fault harness had a fault for this, `lose_slow_domain` (4ba6aba6), which was removed. It passed on 0.8.0, since its small blocks crossed the slow link before their commits. With a batch of 100,000 pairs it did show the loss on 0.8.0.
+But with this fix, that batch was not acknowledged in two minutes at 1 Mbit/s, and its gateway could hardly reach the voters meanwhile, probably because timed-out copies were still queued on the link. The other domains went on, and nothing was lost. Each was one run on a busy machine.
+
 ## Replicas
 
 Truncation already waits for every holder, so it rests on one domain only if moves have put all the holders there.

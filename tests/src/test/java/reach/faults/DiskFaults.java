@@ -169,7 +169,7 @@ final class DiskFaults {
     cluster.network().heal(dice.random().nextBoolean());
   }
 
-  void clearSuspect(Dice dice) throws Exception {
+  private void clearSuspect(Dice dice) throws Exception {
     if (suspect != null) {
       replaceDisks(dice.victim(suspect));
       cluster.up();

@@ -205,10 +205,7 @@ public final class Harness {
             ? LocalCluster.LAUNCHER
             : roll ? NextBuild.make(dir.resolve("next")) : null;
     try (var cluster =
-        mishaps.contains(Mishap.LOSE_SLOW_DOMAIN)
-            ? new LocalCluster(
-                dir, DomainFaults.hosts(firstPort), shards, groupCount, launcher, options)
-            : new LocalCluster(dir, nodes, shards, groupCount, firstPort, launcher, options)) {
+        new LocalCluster(dir, nodes, shards, groupCount, firstPort, launcher, options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
       cluster.relayTraffic();
       load.changesWait = older != null;

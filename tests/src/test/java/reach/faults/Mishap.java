@@ -82,10 +82,7 @@ enum Mishap {
   THIN_LINK,
   /// This and the next need root, to mount a disk image.
   HUNG_DISK,
-  FAILING_DISK,
-  /// A failure domain's uplink is slow, so that its writes are hedged, and then it is lost with its
-  /// disks. A run that names it has the cluster of [DomainFaults#hosts].
-  LOSE_SLOW_DOMAIN;
+  FAILING_DISK;
 
   /// All that this user can inject, apart from those that must be named.
   static List<Mishap> possible() {

@@ -146,16 +146,11 @@ final class Workload {
     Recorder.insist(() -> client.ask(Kind.ASK, questions.draw(seeds)));
   }
 
-  /// Returns as soon as one gateway has acknowledged a new batch.
-  void demandBatch(String url) throws InterruptedException {
-    int batch = batches.getAndIncrement();
-    deliver(() -> recorder.send(url, batch));
-  }
-
-  /// As [#demandProgress()] at one gateway, and within a time.
+  /// The same at one gateway, and within a time.
   void demandProgress(String url, Duration limit) throws InterruptedException {
     long start = System.nanoTime();
-    demandBatch(url);
+    int batch = batches.getAndIncrement();
+    deliver(() -> recorder.send(url, batch));
     Question question = questions.draw(seeds);
     Recorder.insist(() -> recorder.ask(url, question));
     Duration took = Duration.ofNanos(System.nanoTime() - start);
