@@ -233,7 +233,7 @@ final class Readiness {
     List<String> lines =
         new String(Files.readAllBytes(log), StandardCharsets.UTF_8)
             .lines()
-            .filter(line -> !line.startsWith("\t"))
+            .filter(line -> !line.startsWith("\t") && !line.startsWith(NodeProcesses.JVM_NOTICE))
             .toList();
     return String.join("\n", lines.subList(Math.max(0, lines.size() - count), lines.size()));
   }

@@ -6,6 +6,9 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 /// `starts[place]` up to `ends[place]`. They may lie in any order. It is reused, and its fields are
 /// open so that hot loops can fill it without a check for each value.
 public final class PairBuffer {
+  /// The values have this much room after the last, for a vector that starts there.
+  public static final int SLACK = 16;
+
   public int[] values = IntArrays.EMPTY_ARRAY;
   public int[] starts = IntArrays.EMPTY_ARRAY;
   public int[] ends = IntArrays.EMPTY_ARRAY;
@@ -22,7 +25,7 @@ public final class PairBuffer {
 
   /// Makes room for this many more values.
   public void reserve(int more) {
-    values = IntArrays.grow(values, size + more, size);
+    values = IntArrays.grow(values, size + more + SLACK, size);
   }
 
   /// Gives a place the values from the [#size] up to a new one.

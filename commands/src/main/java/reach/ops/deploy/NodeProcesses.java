@@ -27,6 +27,9 @@ import reach.node.NodeFile;
 /// since have gone to another program. A paused process counts as running, and a zombie does not.
 public final class NodeProcesses {
   public static final String LOG_NAME = "node.log";
+  /// How the JVM begins every node's log, which says nothing about the node.
+  public static final String JVM_NOTICE = "WARNING: Using incubator modules";
+
   private static final String MAIN_CLASS = "reach.Main";
   private static final long LOG_LIMIT_BYTES = 16 << 20;
   private static final Duration GRACE = Duration.ofSeconds(3);
@@ -60,6 +63,7 @@ public final class NodeProcesses {
                 DETACH,
                 "reach",
                 java,
+                "--add-modules=jdk.incubator.vector",
                 "@" + JvmOptions.NAME,
                 MAIN_CLASS,
                 "node",

@@ -104,6 +104,11 @@ final class Buckets {
     return household + shifts[HouseholdNumbers.bucket(household) - lowest];
   }
 
+  /// What turns each bucket's numbers into indexes, from the [#lowest] on. Must not be changed.
+  int[] shifts() {
+    return shifts;
+  }
+
   int numberOf(int bucket, int index) {
     return index - shifts[bucket - lowest];
   }

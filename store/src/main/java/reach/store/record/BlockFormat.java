@@ -15,10 +15,10 @@ package reach.store.record;
 public final class BlockFormat {
   public static final int RECORDS = 128;
 
-  /// What a buffer needs for the longest block, with room to read and write whole words at its end.
-  public static final int MAX_BYTES = 8 + RECORDS * 14 + 16;
+  /// What a buffer needs for the longest block, with room to read a whole vector at its end.
+  public static final int MAX_BYTES = 8 + RECORDS * 14 + 64;
 
-  private static final int HEADER = 4;
+  static final int HEADER = 4;
 
   /// A wider gap would not fit one unaligned word.
   private static final int MAX_GAP_BITS = 55;

@@ -130,7 +130,11 @@ public enum Merge {
     int at = start;
     for (int i = fewFrom; i < fewTo; i++) {
       long record = few[i];
-      for (long pair = record & ~signBit; next < to && many[next] < pair; ) {
+      long pair = record & ~signBit;
+      int copied = Simd.ENABLED ? VectorRecords.copyBelow(many, next, to, pair, out, at) : 0;
+      next += copied;
+      at += copied;
+      while (next < to && many[next] < pair) {
         out[at++] = many[next++];
       }
       if (next == to || (many[next] ^ record) > signBit) {

@@ -45,11 +45,28 @@ public final class Records {
 
   /// Every bit that one of the records has.
   public static long maskOf(long[] records) {
-    long mask = 0;
-    for (long record : records) {
-      mask |= record;
+    return maskOf(records, records.length);
+  }
+
+  /// The same for the first `count`.
+  public static long maskOf(long[] records, int count) {
+    int done = Simd.ENABLED ? VectorRecords.whole(count) : 0;
+    long mask = done == 0 ? 0 : VectorRecords.maskOf(records, done);
+    for (int i = done; i < count; i++) {
+      mask |= records[i];
     }
     return mask;
+  }
+
+  /// Writes the minor numbers of the first `count` records to `out` from `start`.
+  public static void copyMinors(long[] records, int count, int[] out, int start) {
+    int done = Simd.ENABLED ? VectorRecords.whole(count) : 0;
+    if (done > 0) {
+      VectorRecords.copyMinors(records, done, out, start);
+    }
+    for (int i = done; i < count; i++) {
+      out[start + i] = minor(records[i]);
+    }
   }
 
   /// Of the numbers that have only a mask's bits, the least that is at least a value, with the

@@ -93,14 +93,30 @@ public final class RangeReader {
       return;
     }
     RangeReader piece = pieceReader == null ? new RangeReader() : pieceReader;
-    part.size = 0;
-    readInPieces(tree, piece, 0, starts.keys.size, 0, span);
+    if (!addInOnePiece(touched, piece)) {
+      part.size = 0;
+      readInPieces(tree, piece, 0, starts.keys.size, 0, span);
+      addPart();
+    }
     pieceReader = piece.isSmall() ? piece : null;
-    addPart();
   }
 
-  /// Appends a tree's sum of a stretch of some of the ranges, and halves that while it is too much.
-  private void readInPieces(Tree tree, RangeReader piece, int from, int to, long skip, long width) {
+  /// Nearly every read fits one piece. That begins with the few changes that are here already, which
+  /// spares a copy and a merge of all the pairs.
+  private boolean addInOnePiece(List<Partition> touched, RangeReader piece) {
+    if (sum.size > MOST_IN_A_PIECE / 2) {
+      return false;
+    }
+    startPiece(piece, 0, starts.keys.size, 0, span);
+    piece.sum.addAll(sum.values, 0, sum.size);
+    boolean fits = piece.addRuns(touched, MOST_IN_A_PIECE);
+    if (fits) {
+      sum.exchange(piece.sum);
+    }
+    return fits;
+  }
+
+  private void startPiece(RangeReader piece, int from, int to, long skip, long width) {
     piece.sum.size = 0;
     piece.starts.keys.size = 0;
     for (int i = from; i < to; i++) {
@@ -108,6 +124,11 @@ public final class RangeReader {
     }
     piece.starts.start();
     piece.span = width;
+  }
+
+  /// Appends a tree's sum of a stretch of some of the ranges, and halves that while it is too much.
+  private void readInPieces(Tree tree, RangeReader piece, int from, int to, long skip, long width) {
+    startPiece(piece, from, to, skip, width);
     if (piece.addRuns(piece.touchedIn(tree), MOST_IN_A_PIECE)) {
       part.addAll(piece.sum.values, 0, piece.sum.size);
     } else if (to - from > 1) {
@@ -166,11 +187,7 @@ public final class RangeReader {
   /// The pairs that are present, as additions, once every place is added. The list is the caller's
   /// until the next [#start].
   public Longs present() {
-    long any = 0;
-    for (int i = 0; i < sum.size; i++) {
-      any |= sum.values[i];
-    }
-    if ((any & Records.REMOVAL) != 0) {
+    if ((Records.maskOf(sum.values, sum.size) & Records.REMOVAL) != 0) {
       throw Merge.badSum();
     }
     return sum;

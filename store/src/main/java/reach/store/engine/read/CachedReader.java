@@ -130,12 +130,8 @@ final class CachedReader {
   /// Cuts ascending records into their lists or rows.
   private static void cut(Longs pairs, Selection selection, PairBuffer out) {
     out.reserve(pairs.size);
-    long[] records = pairs.values;
-    int[] values = out.values;
     int offset = out.size;
-    for (int i = 0; i < pairs.size; i++) {
-      values[offset + i] = Records.minor(records[i]);
-    }
+    Records.copyMinors(pairs.values, pairs.size, out.values, offset);
     for (int i = 0, end = 0; i < selection.majors.size(); i++) {
       end = endOf(selection.majors.getInt(i), pairs, end);
       out.finish(selection.places.getInt(i), offset + end);

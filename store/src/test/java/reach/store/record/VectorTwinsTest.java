@@ -1,0 +1,108 @@
+package reach.store.record;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.util.Arrays;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/// The vector loops over records give what their scalar twins do.
+class VectorTwinsTest {
+  private static final int SEEDS = 5_000;
+
+  @Test
+  void blocksDecodeAlikeWhateverTheirMaskAndGaps() {
+    assumeTrue(Simd.ENABLED);
+    var decoder = new VectorDecoder();
+    byte[] bytes = new byte[BlockFormat.MAX_BYTES];
+    int taken = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var random = new Random(seed);
+      long mask = maskOf(random);
+      long[] records = block(random, mask);
+      long first = records[0];
+      if (!VectorDecoder.takes(first, records[records.length - 1], mask)) {
+        continue;
+      }
+      taken++;
+      random.nextBytes(bytes);
+      new BlockFormat().encode(records, 0, records.length, mask, bytes, 0);
+      long[] decoded = new long[BlockFormat.RECORDS];
+      int end = decoder.decodeRange(bytes, 0, first, mask, 0, Records.END, decoded, 0);
+      assertThat(Arrays.copyOf(decoded, end)).as("seed %d", seed).isEqualTo(records);
+
+      long from = records[random.nextInt(records.length)] ^ random.nextInt(4);
+      long until = records[random.nextInt(records.length)] ^ random.nextInt(4);
+      long[] expected = new long[BlockFormat.RECORDS];
+      int count = BlockFormat.decodeRange(bytes, 0, first, mask, from, until, expected, 0);
+      end = decoder.decodeRange(bytes, 0, first, mask, from, until, decoded, 0);
+      assertThat(Arrays.copyOf(decoded, end))
+          .as("seed %d", seed)
+          .isEqualTo(Arrays.copyOf(expected, count));
+    }
+    assertThat(taken).isGreaterThan(SEEDS / 2);
+  }
+
+  /// With one to four holes, so some have more stretches than the decoder can shift.
+  private static long maskOf(Random random) {
+    long mask = Long.MAX_VALUE;
+    for (int holes = 1 + random.nextInt(4); holes > 0; holes--) {
+      mask &= ~(((1L << random.nextInt(7)) - 1) << random.nextInt(63));
+    }
+    return mask;
+  }
+
+  /// Most gaps are narrow, and a few are up to the widest that vectors take.
+  private static long[] block(Random random, long mask) {
+    int usualBits = random.nextInt(26);
+    int count = random.nextBoolean() ? BlockFormat.RECORDS : 1 + random.nextInt(BlockFormat.RECORDS);
+    long[] records = new long[count];
+    long value = random.nextLong(1L << 36);
+    for (int i = 0; i < count; i++) {
+      records[i] = Long.expand(value, mask);
+      value += 1 + random.nextLong(1L << (random.nextInt(50) == 0 ? random.nextInt(31) : usualBits));
+    }
+    return records;
+  }
+
+  @Test
+  void masksAndMinorsTakeEveryRecordAndNoOther() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var random = new Random(seed);
+      long[] records = random.longs(50, 0, Long.MAX_VALUE).toArray();
+      int count = random.nextInt(records.length);
+      int[] minors = new int[1 + records.length];
+      Records.copyMinors(records, count, minors, 1);
+      int[] expected = new int[minors.length];
+      Arrays.setAll(expected, i -> i == 0 || i > count ? 0 : Records.minor(records[i - 1]));
+      assertThat(minors).as("seed %d", seed).isEqualTo(expected);
+
+      Arrays.setAll(records, i -> 1L << i);
+      assertThat(Records.maskOf(records, count)).isEqualTo((1L << count) - 1);
+    }
+  }
+
+  @Test
+  void aFewChangesGoIntoManyPairsWhereverTheyFall() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var random = new Random(seed);
+      var pairs = new TreeSet<Long>();
+      random.longs(random.nextInt(200), 0, 400).forEach(pair -> pairs.add(2 * pair));
+      long[] many = pairs.stream().mapToLong(Long::longValue).toArray();
+      LongStream.Builder changes = LongStream.builder();
+      for (long pair : random.longs(random.nextInt(20), 0, 400).distinct().sorted().toArray()) {
+        boolean removed = pairs.remove(2 * pair);
+        if (!removed) {
+          pairs.add(2 * pair);
+        }
+        changes.add(2 * pair + (removed ? Records.REMOVAL : 0));
+      }
+      assertThat(Merge.SUM.of(many, changes.build().toArray()))
+          .as("seed %d", seed)
+          .isEqualTo(pairs.stream().mapToLong(Long::longValue).toArray());
+    }
+  }
+}
