@@ -5,6 +5,7 @@ import static reach.store.HouseholdNumbers.BUCKETS;
 import java.util.BitSet;
 import reach.sketch.Arc;
 import reach.store.HouseholdNumbers;
+import reach.store.PairBuffer;
 import reach.store.SnapshotReader;
 
 /// Some of a store's buckets, and a dense *index* for each of their households. Indexes ascend with
@@ -21,18 +22,21 @@ final class Buckets {
   /// sample has only a few buckets, and a table of all would cost more than their households.
   private final int lowest;
 
+  private final int count;
+
   /// Each bucket's first word in a bitmap of indexes. One that is not chosen has no words.
   private final int[] firstWords;
 
-  /// What turns each bucket's numbers into indexes.
+  /// What turns each bucket's numbers into indexes, and then room for a vector.
   private final int[] shifts;
 
   Buckets(SnapshotReader reader, BitSet chosen) {
     this.chosen = chosen;
     lowest = Math.max(0, chosen.nextSetBit(0));
-    shifts = new int[chosen.length() - lowest];
-    firstWords = new int[shifts.length + 1];
-    for (int i = 0, words = 0; i < shifts.length; i++) {
+    count = chosen.length() - lowest;
+    shifts = new int[count + PairBuffer.SLACK];
+    firstWords = new int[count + 1];
+    for (int i = 0, words = 0; i < count; i++) {
       int bucket = lowest + i;
       shifts[i] = words * Long.SIZE - HouseholdNumbers.of(bucket, 0);
       words += chosen.get(bucket) ? (reader.numbersIn(bucket) + Long.SIZE - 1) >>> 6 : 0;
@@ -48,10 +52,10 @@ final class Buckets {
   }
 
   /// So many buckets in a row, going on from the first bucket after the last.
-  static BitSet around(int first, int count) {
+  static BitSet around(int first, int length) {
     BitSet buckets = new BitSet(BUCKETS);
-    buckets.set(first, Math.min(BUCKETS, first + count));
-    buckets.set(0, Math.clamp(first + count - BUCKETS, 0, BUCKETS));
+    buckets.set(first, Math.min(BUCKETS, first + length));
+    buckets.set(0, Math.clamp(first + length - BUCKETS, 0, BUCKETS));
     return buckets;
   }
 
@@ -74,7 +78,7 @@ final class Buckets {
 
   /// No bucket from this on is chosen.
   int end() {
-    return lowest + shifts.length;
+    return lowest + count;
   }
 
   /// @param bucket from [#lowest] through [#end]
@@ -85,18 +89,18 @@ final class Buckets {
   /// The bucket that has a word.
   int ofWord(int word) {
     int place = 0;
-    for (int step = Integer.highestOneBit(shifts.length); step > 0; step /= 2) {
-      place += firstWords[Math.min(place + step, shifts.length)] <= word ? step : 0;
+    for (int step = Integer.highestOneBit(count); step > 0; step /= 2) {
+      place += firstWords[Math.min(place + step, count)] <= word ? step : 0;
     }
     return lowest + place;
   }
 
   int words() {
-    return firstWords[shifts.length];
+    return firstWords[count];
   }
 
   long bytes() {
-    return 2L * Integer.BYTES * shifts.length + chosen.size() / Byte.SIZE;
+    return (long) Integer.BYTES * (shifts.length + firstWords.length) + chosen.size() / Byte.SIZE;
   }
 
   /// The index of a household of a chosen bucket.

@@ -16,20 +16,29 @@ final class VectorFilter {
 
   private VectorFilter() {}
 
-  /// The numbers need a vector's room after `to`. What is there stays as it is.
+  /// The numbers ascend, and need a vector's room after `to`. What is there stays as it is.
   ///
-  /// @param shifts what turns a number into an index, for each bucket from `lowest` on
+  /// @param shifts what turns a number into an index, for each bucket from `lowest` on, and a vector's room
   /// @param places room for a vector
   static int keep(
       int[] numbers, int from, int to, int[] shifts, int lowest, int[] words, int[] places) {
     IntVector after = IntVector.fromArray(INTS, numbers, to);
     // The last vector is filled up with a number that can be looked up.
-    IntVector.broadcast(INTS, numbers[from]).intoArray(numbers, to);
+    IntVector.broadcast(INTS, numbers[to - 1]).intoArray(numbers, to);
     int kept = from;
     for (int i = from; i < to; i += LANES) {
       IntVector number = IntVector.fromArray(INTS, numbers, i);
-      number.lanewise(LSHR, HouseholdNumbers.ORDINAL_BITS).sub(lowest).intoArray(places, 0);
-      IntVector index = number.add(IntVector.fromArray(INTS, shifts, 0, places, 0));
+      IntVector bucket = number.lanewise(LSHR, HouseholdNumbers.ORDINAL_BITS);
+      int first = HouseholdNumbers.bucket(numbers[i]);
+      IntVector index;
+      if (HouseholdNumbers.bucket(numbers[i + LANES - 1]) - first < LANES) {
+        // A long list's shifts are next to each other, which spares a gather.
+        IntVector near = IntVector.fromArray(INTS, shifts, first - lowest);
+        index = number.add(bucket.sub(first).selectFrom(near));
+      } else {
+        bucket.sub(lowest).intoArray(places, 0);
+        index = number.add(IntVector.fromArray(INTS, shifts, 0, places, 0));
+      }
       index.lanewise(LSHR, 5).intoArray(places, 0);
       VectorMask<Integer> inSet =
           IntVector.fromArray(INTS, words, 0, places, 0)
