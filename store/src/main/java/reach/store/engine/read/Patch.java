@@ -5,7 +5,6 @@ import java.util.Arrays;
 import reach.store.PairBuffer;
 import reach.store.record.Merge;
 import reach.store.record.Records;
-import reach.store.record.Simd;
 
 /// A few changes to one decoded list or row, in any order. A pair may have several. It is reused,
 /// by one thread.
@@ -44,7 +43,8 @@ final class Patch {
       do {
         sum += Records.sign(changes[i++]);
       } while (i < size && minorAt(i) == minor);
-      int stop = next + (Simd.ENABLED ? VectorMinors.copyBelow(minors, next, to, minor, out, at) : copyBelow(minors, next, to, minor, out, at));
+      int stop = MinorRange.advance(minors, next, to, minor);
+      System.arraycopy(minors, next, out, at, stop - next);
       at += stop - next;
       int present = stop < to && minors[stop] == minor ? 1 : 0;
       next = stop + present;
@@ -57,13 +57,6 @@ final class Patch {
     }
     System.arraycopy(minors, next, out, at, to - next);
     buffer.finish(place, at + to - next);
-  }
-
-  /// Copies the ascending minor numbers in `[from, to)` that are below a limit, and counts them.
-  static int copyBelow(int[] minors, int from, int to, int limit, int[] out, int start) {
-    int count = MinorRange.advance(minors, from, to, limit) - from;
-    System.arraycopy(minors, from, out, start, count);
-    return count;
   }
 
   private int minorAt(int index) {
