@@ -27,6 +27,7 @@ import reach.node.NodeFile;
 /// since have gone to another program. A paused process counts as running, and a zombie does not.
 public final class NodeProcesses {
   public static final String LOG_NAME = "node.log";
+
   /// How the JVM begins every node's log, which says nothing about the node.
   public static final String JVM_NOTICE = "WARNING: Using incubator modules";
 

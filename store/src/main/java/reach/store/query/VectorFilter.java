@@ -18,7 +18,8 @@ final class VectorFilter {
 
   /// The numbers ascend, and need a vector's room after `to`. What is there stays as it is.
   ///
-  /// @param shifts what turns a number into an index, for each bucket from `lowest` on, and a vector's room
+  /// @param shifts what turns a number into an index, for each bucket from `lowest` on, and a
+  ///   vector's room
   /// @param places room for a vector
   static int keep(
       int[] numbers, int from, int to, int[] shifts, int lowest, int[] words, int[] places) {

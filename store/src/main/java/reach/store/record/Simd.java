@@ -4,11 +4,12 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 
 /// Says whether to use the loops that are written with the Vector API. Each has a scalar twin with
-/// the same result. They are in classes named `Vector...`, which cannot be loaded without the module.
+/// the same result. They are in classes named `Vector...`, which cannot be loaded without the
+/// module.
 public final class Simd {
-  /// The API is far slower than a scalar loop wherever the optimising compiler does not turn it into
-  /// single instructions. For gathers and compression that takes AVX2, which ARM's NEON does not
-  /// match. See journal/vector-reads.md.
+  /// The API is far slower than a scalar loop wherever the optimising compiler does not turn it
+  /// into single instructions. For gathers and compression that takes AVX2, which ARM's NEON does
+  /// not match. See journal/vector-reads.md.
   public static final boolean ENABLED =
       ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
           && option("UseAVX") >= 2

@@ -101,8 +101,8 @@ public final class RangeReader {
     pieceReader = piece.isSmall() ? piece : null;
   }
 
-  /// Nearly every read fits one piece. That begins with the few changes that are here already, which
-  /// spares a copy and a merge of all the pairs.
+  /// Nearly every read fits one piece. That begins with the few changes that are here already,
+  /// which spares a copy and a merge of all the pairs.
   private boolean addInOnePiece(List<Partition> touched, RangeReader piece) {
     if (sum.size > MOST_IN_A_PIECE / 2) {
       return false;

@@ -58,12 +58,14 @@ class VectorTwinsTest {
   /// Most gaps are narrow, and a few are up to the widest that vectors take.
   private static long[] block(Random random, long mask) {
     int usualBits = random.nextInt(26);
-    int count = random.nextBoolean() ? BlockFormat.RECORDS : 1 + random.nextInt(BlockFormat.RECORDS);
+    int count =
+        random.nextBoolean() ? BlockFormat.RECORDS : 1 + random.nextInt(BlockFormat.RECORDS);
     long[] records = new long[count];
     long value = random.nextLong(1L << 36);
     for (int i = 0; i < count; i++) {
       records[i] = Long.expand(value, mask);
-      value += 1 + random.nextLong(1L << (random.nextInt(50) == 0 ? random.nextInt(31) : usualBits));
+      value +=
+          1 + random.nextLong(1L << (random.nextInt(50) == 0 ? random.nextInt(31) : usualBits));
     }
     return records;
   }
