@@ -1,15 +1,15 @@
 # Vector loops in the read path
 
 [Three rounds of tuning](read-cost.md) had left reads at their design's limit. The aim was two thirds of 0.8.0's CPU at 200M pairs, and two fifths at 2B.
-This step changes no stored byte and no message, and **it does not reach either:** it takes about four fifths at 200M, and two thirds at 2B.
+This step changes no stored byte and no message, and **it does not reach either:** it takes about five sixths at 200M, and two thirds at 2B, of wide data.
 
 ## How it was measured
 
 The requests that the real planner made of one group of five were recorded; that group stood for the others. Each build had its own class loader and copy of the store, in one process with a shard node's compiler flags.
 They took the benchmark's live changes and the requests in turn, without reading ahead: 7M changes first, and then 20,000 for each plan. Twelve plans ran at once, each eight snapshots behind.
-The second half of the plans, 50 to 130 of them, was timed by thread CPU. Every reply was equal, byte for byte.
+The second half of the plans, 50 to 130 of them, was timed by thread CPU. Every reply was equal, byte for byte, but for its count of scanned pairs.
 
-The machine was a Xeon with AVX-512, and had two to four times as many busy threads as cores. Times in separate runs differed by up to a half, so only ratios within a run are given. Those repeat within about 3%.
+The machine was a Xeon with AVX-512, and had two to five times as many busy threads as cores. Times in separate runs differed by up to a half, so only ratios within a run are given. Most are of one run; the one that was repeated agreed within 2%.
 
 ## Where the time went
 
@@ -29,13 +29,13 @@ The machine was a Xeon with AVX-512, and had two to four times as many busy thre
 |---|---|---|
 | Decode blocks with vectors | | 1.09 |
 | Insert changes, check signs and narrow with vectors | | 1.11 |
-| Number and test households with vectors | 1.06, with two gathers | FILTER |
-| Read in one piece, where a tree has many removals | | PIECES |
-| **all** | **1.20 to 1.22** | **ALL** |
+| Number and test households with vectors | 1.06, with two gathers | 1.13 |
+| Read in one piece, where a tree has many removals | | 1.09 |
+| **all** | **1.20 to 1.22** | **1.53** |
 | all, on new targets | | 1.44 |
 | all, with only AVX2 | | 1.23 |
-| all, on deep data with a new seed | DEEP | |
-| the same, 600 snapshots behind | OLD | |
+| all, on deep data with a new seed | 1.09 | |
+| the same, 600 snapshots behind | 1.15 | |
 
 **Decoding.** A block keeps its gaps' lengths apart, in unary. Compressing a vector of lane numbers by those bits lists the places of the ones, and each place gives a gap's width and where its bits start.
 So sixteen gaps are cut from one load, and added up in four steps. A block that spans over 2^30 values is left to the scalar loop. Merges and scrubs decode this way too.
@@ -56,7 +56,7 @@ So sixteen gaps are cut from one load, and added up in four steps. A block that 
 ## What it costs
 
 - Until the loops are compiled they are far slower than scalar ones. A new process took 0.2 to 0.3 s more CPU for its first 20 plans, and 0.5 s more for its first changes.
-- After that, applying takes the same time. Flushes and merges took up to a sixth less.
+- After that, applying took the same time within the 0.1 s that was measured. Flushes and merges took 1% to 18% less.
 - Only x86 with AVX2 uses the vectors. NEON has no gather or compression, and SVE was not at hand to measure. Nothing was run on ARM.
 - The JVM prints a warning about the module, and has no option to hide it. So only nodes get the module. To time it in `reach density`, add `--add-modules=jdk.incubator.vector` to `REACH_JAVA_OPTIONS`.
 
@@ -66,15 +66,15 @@ So sixteen gaps are cut from one load, and added up in four steps. A block that 
 |---|---|
 | Decode only the gaps with vectors, and add them up one by one | 1.04 at 200M. It could not find a range's ends without a pass. |
 | Patch cached lists with vectors ("Patch cached lists with vectors") | 1% at 200M, which is noise. Removed. |
-| No cache, now that decoding is cheaper | 1.85 times dearer at 200M, and NOCACHE at 2B |
-| Keep a long list only if half of it is wanted | WASTE |
+| No cache, now that decoding is cheaper | 1.85 times dearer at 200M, and 1.33 times at 2B |
+| Keep a long list only if half of it is wanted | no change at 2B |
 
 I expected vectors to decode in 0.6 ns a pair. Finding the ones takes as long as cutting the gaps, and with the widening to records it is only about twice as quick as the scalar loop.
 
 ## The roofline, and what is left
 
 A standard plan scans 1.2M pairs of one group at 200M, and 3.5M at 2B. At this machine's 0.56 ns to stream and test a pair, 0.7 ms for scattered lines, and 1.7 ms for bit updates and sent entries, that is 3.1 and 4.4 ms (calculated).
-On a quieter run 0.8.0 took 25 and 45 ms, so the new path is still about seven times that. What is left is spread wide:
+In its quickest runs 0.8.0 took 25 and 45 ms, so the new path is still about seven times the roofline. What is left is spread wide:
 
 | % of the new path's samples | 200M | 2B | what could remove it |
 |---|---|---|---|
@@ -85,6 +85,8 @@ On a quieter run 0.8.0 took 25 and 45 ms, so the new path is still about seven t
 | merging | 7 | 9 | filtering each run without merging |
 | searching the memtables | 5 | 6 | a memtable stamped with snapshots |
 | encoding replies | 7 | 2 | one packed stream of gaps |
+
+Reads from a real disk, and production's density, were not measured; the same pages are read as before.
 
 The last three were not built. Each could save at most its row, and has a price while the runs and the cache stay as they are.
 Without merging, reads no longer check that a pair's records add up, and lists come unsorted, which needs the new replies. A prototype's stamped memtable took four times the heap, which only deleting the cache repays.
