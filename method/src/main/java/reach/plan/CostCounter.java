@@ -43,7 +43,9 @@ public record CostCounter(ReachCounter counter, Tariff tariff) {
   /// @param guess at their reach, or less if their prices differ
   public Bill beyond(int[] segments, Arc start, double guess) {
     Arc rest = counter.after(start);
-    Arc arc = counter.sampleOf(rest, guess);
+    // A small segment may have most of the cost, so every name gets its full allowance.
+    Hindsight hindsight = counter.source().hindsight();
+    Arc arc = ReachCounter.sampleOf(rest, guess, hindsight);
     int[] prices = tariff.pricesOf(segments);
     Supplier<Sums> asked = sums(segments, prices, start);
     Sums sampled = sums(segments, prices, arc).get();
@@ -52,7 +54,7 @@ public record CostCounter(ReachCounter counter, Tariff tariff) {
     return reliable(
         new Bill(
             segments,
-            new Counts(known.households, sampled.households, rate, counter.source().hindsight()),
+            new Counts(known.households, sampled.households, rate, hindsight),
             known.costs,
             sampled.costs,
             sampled.squares,
