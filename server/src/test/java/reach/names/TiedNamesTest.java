@@ -19,7 +19,7 @@ class TiedNamesTest {
   private static final List<String> NAMES = Samples.names(0, 3 * CHUNK + 500);
   private static final Names TABLE = FixedNames.of(NAMES);
 
-  private int compared;
+  private int read;
 
   @Test
   void theFirstNamesWinInPoolsOfAnyDensity() {
@@ -37,7 +37,7 @@ class TiedNamesTest {
   @Test
   void fewOfTheNamesThatTieAreRead() {
     assertThat(largest(IntStream.range(0, NAMES.size()).toArray(), 100)).hasSize(100);
-    assertThat(compared).isLessThan(NAMES.size() / 20);
+    assertThat(read).isLessThan(NAMES.size() / 20);
   }
 
   private int[] largest(int[] pool, int count) {
@@ -49,7 +49,7 @@ class TiedNamesTest {
   private final class CountingNames implements Names {
     @Override
     public int compare(int left, int right) {
-      compared++;
+      read += 2;
       return TABLE.compare(left, right);
     }
 
@@ -70,6 +70,7 @@ class TiedNamesTest {
 
     @Override
     public String name(int segment) {
+      read++;
       return TABLE.name(segment);
     }
 
