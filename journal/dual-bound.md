@@ -24,3 +24,8 @@ It is a gate and no proof, as it knows nothing of unlisted segments. `proved` an
 | A gap of 2% | It saved 0.02M pairs more on wide data, and skipped a race that `ProofTest` expects for a lead of 1.9%. |
 | The bound, and no search of crowds | 1,457 ms a plan on flat data against 140, as every crowd was then followed. |
 | Twice the step size | The prices sometimes did not settle. |
+
+## Hidden families
+
+On 60 new random catalogs that hide families, 480 plans had a worst quality of 95.2% with the bound and without it. The same 14 were under 96.5%, and both scanned 6.1M pairs a plan.
+So the bound lets no poor plan through there, and saves nothing where a crowd is real.
