@@ -20,8 +20,8 @@ import reach.manifest.Slot;
 /// @param households those in its heap
 /// @param strays the replicas that it keeps, and does not use
 /// @param unusable the groups whose folders it has found damaged, or older than the log
-/// @param flushableBytes how much more its replicas can write before they stop; absent below level
-///   8
+/// @param flushableBytes how much more its replicas can write before they stop; absent while it
+///   starts
 public record ShardReport(
     List<Claim> replicas,
     List<Integer> folders,
