@@ -9,6 +9,8 @@ The requests that the real planner made of one group of five were recorded; that
 They took the benchmark's live changes and the requests in turn, without reading ahead: 7M changes first, and then 20,000 for each plan. Twelve plans ran at once, each eight snapshots behind.
 The second half of the plans, 50 to 130 of them, was timed by thread CPU. Every reply was equal, byte for byte, but for its count of scanned pairs.
 
+The tool is `a97a06d3`, on the branch `wip-reads`.
+
 The machine was a Xeon with AVX-512, and had two to five times as many busy threads as cores. Times in separate runs differed by up to a half, so only ratios within a run are given. Most are of one run; the one that was repeated agreed within 2%.
 
 ## Where the time went
@@ -65,7 +67,7 @@ So sixteen gaps are cut from one load, and added up in four steps. A block that 
 | variant | result |
 |---|---|
 | Decode only the gaps with vectors, and add them up one by one | 1.04 at 200M. It could not find a range's ends without a pass. |
-| Patch cached lists with vectors ("Patch cached lists with vectors") | 1% at 200M, which is noise. Removed. |
+| Patch cached lists with vectors (`0a5debee`) | 1% at 200M, which is noise. Removed. |
 | No cache, now that decoding is cheaper | 1.85 times dearer at 200M, and 1.33 times at 2B |
 | Keep a long list only if half of it is wanted | no change at 2B |
 
