@@ -18,7 +18,7 @@ One process with 6 groups, 200M pairs with bands, seed 11, no live pairs, and th
 
 The means are under the other generator's, probably as many standard questions have a small pool or target, or may pick a giant. The dearest have 100 picks or more in a large target, or 1,000 among a few providers.
 
-## Still open
+## A refused plan
 
 The refused plan had 1,000 picks among four providers, and covered nearly everyone. Its list of 192,000 columns was cut at 43% of the households, where the draft had spare slots and overstated its reach.
-With a last gain of 0 every column is a contender, so `Drafter.deeper` put them all back, and the next sample was cut at the same place. After 40 sketches the plan got 413.
+With a last gain of 0 every column is a contender, so `Drafter.deeper` put them all back, and the next sample was cut at the same place. After 40 sketches the plan got 413. [Such a plan now follows greedy](one-follower.md).

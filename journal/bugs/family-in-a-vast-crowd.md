@@ -75,7 +75,7 @@ These are single runs of 45 s on [the catalogs of like segments](like-segments-o
 Other tenants took up to two cores. The answered plans' mean of scanned pairs moved by 2M at most. So the pursuit ends the refusals that the race caused. The other three had more refusals with it, which one run each cannot tell from chance.
 
 **Tests.** `VastCrowdTest.crowdWithNoFamilyIsScannedLessThanTwice` and `familyIsFoundWhereATrialIsTooDear` had been expected to fail. The second passes by the sign.
-`HardCatalogTest.familyInACrowdTooDearForARaceIsFoundByAPursuit` has few large segments, and `RaceTest.soDoesAPursuit` compares the picks with exact greedy's.
+`HardCatalogTest.familyInACrowdTooDearForARaceIsFoundByAFollower` has few large segments, and `RaceTest.soDoesAFollower` compares the picks with exact greedy's.
 
 ## Still open
 

@@ -13,7 +13,7 @@
 
 **Cost.** The six plans now get 100% and are proved, in 34 to 49 rounds and 116M to 138M scanned pairs.
 
-**Tests.** `HardCatalogTest.norDoesALargeIncludedSegmentCancelThePursuit` and `norDoHouseholdsThatAreInEveryCandidate`. The first passed without the fix on seeds 0 and 1, so it also has seed 2.
+**Tests.** `HardCatalogTest.norDoesALargeIncludedSegmentCancelTheFollower` and `norDoHouseholdsThatAreInEveryCandidate`. The first passed without the fix on seeds 0 and 1, so it also has seed 2.
 
 ## Two more, from an independent test of that fix
 

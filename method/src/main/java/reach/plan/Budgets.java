@@ -14,7 +14,7 @@ import reach.sketch.SketchSpec;
 /// @param pageWeight half of the heaviest sketch that is fetched at once, unless it is one row
 /// @param leaders how many of a huge pool's largest segments have their sizes noted
 /// @param hugePool a pool with more segments than this is not sent to the shards
-/// @param trialPairs what a round may cost in the race of a plan that only ties put in doubt
+/// @param trialPairs what one count of the contenders may cost, if a plan is to follow greedy
 public record Budgets(
     int leastCovered,
     double coveredPerPick,
@@ -55,7 +55,7 @@ public record Budgets(
         CHEAP_READS_IN_A_TRIAL * cheapPairs);
   }
 
-  /// Makes a study of little data plan as if no trial could be afforded.
+  /// Makes a study of little data plan as if following greedy could not be afforded.
   public Budgets withoutTrials() {
     return withTrialPairs(0);
   }

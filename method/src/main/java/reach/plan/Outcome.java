@@ -15,7 +15,9 @@ public record Outcome(int[] picks, Counts counts, int households, int pairs, Sta
     /// The same, in a crowd that was too large to search in full.
     UNSEARCHED,
     /// A challenger showed that its ties matter, so it must be raced.
-    BEATEN
+    BEATEN,
+    /// It is only a draft, after which following greedy costs less than more sketches.
+    UNFINISHED
   }
 
   public Outcome(int[] picks, Counts counts, int households, int pairs) {
@@ -26,7 +28,7 @@ public record Outcome(int[] picks, Counts counts, int households, int pairs, Sta
     return new Outcome(picks, counts, households, pairs, other);
   }
 
-  public boolean wantsTrial() {
+  public boolean isTied() {
     return standing == Standing.TIED || standing == Standing.UNSEARCHED;
   }
 

@@ -189,7 +189,7 @@ class HardCatalogTest {
 
   /// A round of a race would read the crowd's 5M pairs, and may read only 4M.
   @Test
-  void familyInACrowdTooDearForARaceIsFoundByAPursuit() throws IOException {
+  void familyInACrowdTooDearForARaceIsFoundByAFollower() throws IOException {
     addHiddenFamily(/* graded= */ 30);
     data.add("few", IntStream.range(59_900, 60_000).toArray());
     List<PlanRequest> requests =
@@ -210,13 +210,13 @@ class HardCatalogTest {
   }
 
   @Test
-  void norDoesALargeIncludedSegmentCancelThePursuit() throws IOException {
+  void norDoesALargeIncludedSegmentCancelTheFollower() throws IOException {
     addHiddenFamily(/* graded= */ 30);
     data.add("state", IntStream.range(0, 60_000).toArray()).add("large", data.fresh(100_000));
     PlanRequest request =
         HardCatalog.from(61).barring("m/decoy/").including("large").allOf("state").request();
 
-    expectAProofFromAPursuit(request, 16_000_000);
+    expectAProofFromAFollower(request, 16_000_000);
   }
 
   /// The first pick's rows hold 1M pairs.
@@ -226,7 +226,7 @@ class HardCatalogTest {
     HardCatalog.addFamily(data, homes, 500, 30, 60);
     data.addToEach(data.fresh(100));
 
-    expectAProofFromAPursuit(HardCatalog.from(60).request(), 900_000);
+    expectAProofFromAFollower(HardCatalog.from(60).request(), 900_000);
   }
 
   /// The other households have short rows, so counting in the target is cheap.
@@ -241,7 +241,7 @@ class HardCatalogTest {
     }
   }
 
-  private void expectAProofFromAPursuit(PlanRequest request, int heldPairs) throws IOException {
+  private void expectAProofFromAFollower(PlanRequest request, int heldPairs) throws IOException {
     var budgets =
         new Budgets(
             20_000, 133, 1_024, 600_000, heldPairs, 1_800_000, 300_000, 30_000, 200_000, 4_000_000);

@@ -25,6 +25,10 @@ final class Contenders {
     static int[] segmentsOf(List<Entry> entries) {
       return entries.stream().mapToInt(Entry::segment).toArray();
     }
+
+    static long sum(List<Entry> entries) {
+      return entries.stream().mapToLong(Entry::gain).sum();
+    }
   }
 
   /// With room for sorting them.
@@ -51,7 +55,11 @@ final class Contenders {
   Contenders(int capacity, IntComparator byName) {
     this.capacity = capacity;
     this.byName = byName;
-    order = (a, b) -> compare(a.segment, a.gain, b.segment, b.gain);
+    order = order(byName);
+  }
+
+  static Comparator<Entry> order(IntComparator byName) {
+    return (a, b) -> compare(byName, a.segment, a.gain, b.segment, b.gain);
   }
 
   /// From the sizes that the pool has noted.
@@ -65,7 +73,8 @@ final class Contenders {
     return all;
   }
 
-  private int compare(int left, long leftGain, int right, long rightGain) {
+  private static int compare(
+      IntComparator byName, int left, long leftGain, int right, long rightGain) {
     if (leftGain != rightGain) {
       return Long.compare(rightGain, leftGain);
     }
@@ -73,12 +82,13 @@ final class Contenders {
   }
 
   private int compareAt(int a, int b) {
-    return compare(segments.getInt(a), gains.getLong(a), segments.getInt(b), gains.getLong(b));
+    return compare(
+        byName, segments.getInt(a), gains.getLong(a), segments.getInt(b), gains.getLong(b));
   }
 
   /// Takes segments in ascending order. End with [#trim].
   void add(int segment, long gain) {
-    if (gain > 0 && compare(segment, gain, rest.segment, rest.gain) < 0) {
+    if (gain > 0 && compare(byName, segment, gain, rest.segment, rest.gain) < 0) {
       segments.add(segment);
       gains.add(gain);
       if (segments.size() > 2 * capacity) {

@@ -14,11 +14,6 @@ final class Pace {
   private long steps;
   private double cost;
 
-  /// Tries a sprint after one heat, as suits many steps that are known to tie.
-  void hurry() {
-    patience = 1;
-  }
-
   boolean wantsSprint() {
     return heats >= patience;
   }

@@ -35,21 +35,14 @@ import reach.question.Segments;
 ///
 /// The race of a beaten plan starts *short*: it runs as other queries do, and asks for all of
 /// greedy's reach. It turns *long*, as a proof's is: it then runs in the background, and asks only
-/// for the share that its caller needs. A [SampledRace] may show that first. Neither gives up. A
-/// *trial* is a short race of a plan that only ties put in doubt, and does. See journal/proof.md.
+/// for the share that its caller needs. A [SampledRace] may show that first. Neither gives up. See
+/// journal/proof.md.
 public final class Race {
   /// A short race may cost this many times [Budgets#cheapPairs], which is a few seconds of one
   /// core.
   private static final double SHORT_COST = 1_000;
 
-  /// A trial may cost as much as this many of the dearest rounds that it could start with.
-  private static final double TRIAL_ROUNDS = 16;
-
-  /// A vast crowd's lists cost more than its pairs, so its trial may cost this many times the
-  /// usual.
-  private static final double VAST_COST = 2;
-
-  /// Each may also have this many rounds, which each wait for the slowest group.
+  /// It may also have this many rounds, which each wait for the slowest group.
   private static final int SHORT_ROUNDS = 60;
 
   /// Fewer than this many rounds would settle too little to better a plan.
@@ -68,11 +61,6 @@ public final class Race {
 
   /// Looking up a list in every group costs about as much as this many pairs.
   static final double LIST_COST = 300;
-
-  /// A race costs at least this many for each racer, and a census for each candidate.
-  private static final double RACER_COST = 600;
-
-  private static final double CANDIDATE_COST = 40;
 
   /// A row costs this many besides its own.
   static final double ROW_COST = 80;
@@ -116,7 +104,6 @@ public final class Race {
 
   private double spent;
   private int rounds;
-  private boolean isTrial;
   private boolean isLong;
   private boolean hadCensus;
 
@@ -135,29 +122,6 @@ public final class Race {
 
   private boolean isDear(double cost) {
     return cost >= DEAR_HEAT * context.budgets.cheapPairs();
-  }
-
-  /// The plan or greedy's picks, whichever reaches more, as far as a trial can tell. A round may
-  /// read [Budgets#trialPairs], or half as many if the challenge searched the whole crowd.
-  ///
-  /// @param vast whether to start however many candidates there are
-  Outcome trial(Outcome plan, boolean vast) {
-    long least = lowGain(plan);
-    int[] field = contenders.upTo(Entry.above(least - 1), MAX_RACERS);
-    // Even in a narrow target, the gateway ranks every racer, and a census lists every candidate.
-    double census = costOfCensus() + CANDIDATE_COST * (double) problem.pool().count();
-    double listing = RACER_COST * field.length + (restGain() >= least ? census : 0);
-    double most = (double) context.budgets.trialPairs();
-    double round = plan.standing() == Outcome.Standing.UNSEARCHED ? most : most / 2;
-    isTrial = true;
-    allowance = TRIAL_ROUNDS * round * (vast ? VAST_COST : 1);
-    if (problem.slots() > 2 * STEPS_AHEAD) {
-      pace.hurry();
-    }
-    boolean affordable =
-        (vast || (listing < most && cost(field) < round))
-            && staysShort(FEWEST_ROUNDS * costOfTarget(context));
-    return affordable && !isProved(plan) ? follow(plan, Proof.PROMISED) : plan;
   }
 
   /// The plan if it reaches `share` of what greedy does, and otherwise greedy's picks.
@@ -188,15 +152,13 @@ public final class Race {
     covered = included;
     long reach = counted.counts().reach();
     int[] draft = SegmentLists.first(picks, MAX_STEPS);
-    // A trial ends where another race would turn long.
-    while (!(isTrial && isLong)) {
+    while (true) {
       context.ceiling.limitBest((double) (covered + mostOf(LongStream.empty(), restGain())));
       context.ceiling.limitGreedy((double) mostGreedy(restGain()));
-      double wanted = isLong || isTrial ? share : 1;
+      double wanted = isLong ? share : 1;
       Entry best = contenders.best();
       int unsettled = unsettled(best);
-      boolean outrun = isTrial && unsettled == 0 && context.ceiling.greedy() > (double) reach;
-      if (wanted * context.ceiling.greedy() <= (double) reach && !outrun) {
+      if (wanted * context.ceiling.greedy() <= (double) reach) {
         return counted;
       }
       if (unsettled == 0) {
@@ -241,7 +203,6 @@ public final class Race {
         draft = SegmentLists.first(joined, MAX_STEPS);
       }
     }
-    return counted;
   }
 
   /// Returns false if not even the best contender can be held.
@@ -304,7 +265,7 @@ public final class Race {
   }
 
   /// A gain that nine in ten of a plan's steps reach. Greedy will seldom take a segment with less.
-  private long lowGain(Outcome plan) {
+  static long lowGain(Outcome plan) {
     long[] gains = plan.counts().gains();
     Arrays.sort(gains);
     return gains.length == 0 ? 1 : Math.max(1, gains[gains.length / 10]);
@@ -324,12 +285,10 @@ public final class Race {
     return new Question.Shares(open(), Arrays.copyOf(draft, steps), others, context.circle);
   }
 
-  /// Asks a dear question of a sample first, unless looking its lists up again would cost much. A
-  /// trial asks none, as that round could take it past its bound.
+  /// Asks a dear question of a sample first, unless looking its lists up again would cost much.
   private Optional<Qualifier> qualify(Question.Shares question) {
     double whole = cost(SegmentLists.join(question.draft(), question.others()));
-    if (isTrial
-        || question.draft().length == 0
+    if (question.draft().length == 0
         || !isDear(whole)
         || LIST_COST * question.racers() > whole / 4) {
       return Optional.empty();
@@ -496,6 +455,13 @@ public final class Race {
 
   /// Greedy's finished plan, in place of one that was counted exactly.
   static Outcome greedy(Context context, Outcome plan, List<Entry> steps) {
+    Outcome greedy = withSteps(context, plan, steps);
+    context.ceiling.noteGreedy(greedy);
+    return greedy;
+  }
+
+  /// Other steps after the included segments of a plan that was counted exactly.
+  static Outcome withSteps(Context context, Outcome plan, List<Entry> steps) {
     Problem problem = context.problem;
     long[] gains =
         LongStream.concat(
@@ -503,13 +469,11 @@ public final class Race {
                 steps.stream().mapToLong(Entry::gain))
             .toArray();
     int[] picks = SegmentLists.join(problem.include(), segmentsOf(steps));
-    Outcome greedy = new Outcome(picks, Counts.exact(gains), plan.households(), plan.pairs());
-    context.ceiling.noteGreedy(greedy);
-    return greedy;
+    return new Outcome(picks, Counts.exact(gains), plan.households(), plan.pairs());
   }
 
   /// With exact counts.
-  static Outcome counted(ReachCounter counter, Outcome plan) {
+  private static Outcome counted(ReachCounter counter, Outcome plan) {
     if (plan.counts().exact()) {
       return plan;
     }

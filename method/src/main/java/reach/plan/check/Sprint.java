@@ -15,8 +15,8 @@ import reach.sketch.Lists;
 import reach.sketch.Marked;
 import reach.sketch.Sketch;
 
-/// Fetches the open households of a [Race]'s best contenders, and follows greedy on them here,
-/// until another segment might be next. For one thread, and one run.
+/// Fetches the open households of the best contenders, and follows greedy on them here. For one
+/// thread, and one run.
 ///
 /// Where each pick decides the next, as among overlapping bands, a [Heat] settles only a step or
 /// two. This settles any number, at the cost of moving the pairs.
@@ -63,10 +63,24 @@ final class Sprint {
     return PAIR_COST * (double) pairs;
   }
 
-  /// Follows greedy for up to `steps`, while its picks are wanted.
+  /// Follows greedy for up to `steps`, while its picks are wanted. It reads small pages, which suit
+  /// a long job.
   Result run(Source source, Audience open, int steps, Predicate<Entry> wanted) {
+    int pages = (int) (weight() / context.budgets.pageWeight()) + 1;
+    return pick(read(source, open, pages), steps, wanted);
+  }
+
+  /// Follows greedy for up to `steps`, in as few rounds as it can.
+  Result draft(Audience open, int steps) {
+    return pick(read(context.source, open, 1), steps, _ -> true);
+  }
+
+  private long weight() {
+    return Sketch.weightOf(pairs, Math.min(pairs, (long) context.problem.targetBound()));
+  }
+
+  private Result pick(Lists columns, int steps, Predicate<Entry> wanted) {
     int[] segments = segments();
-    Lists columns = read(source, open, segments);
     context.memory.checkpoint();
     Greedy.Start start =
         Greedy.pickWhile(
@@ -83,21 +97,20 @@ final class Sprint {
     return new Result(picks, start.gainsLeft());
   }
 
-  /// The bounds say how much room each column needs, so small pages go straight into one array.
-  private Lists read(Source source, Audience open, int[] segments) {
-    long most = Math.min(pairs, (long) context.problem.targetBound());
+  /// The bounds say how much room each column needs, so pages go straight into one array.
+  private Lists read(Source source, Audience open, int parts) {
+    int[] segments = segments();
     long bytes = Integer.BYTES * pairs + (long) BYTES_PER_COLUMN * segments.length;
     context.memory.hold(Memory.Use.SAMPLE, bytes);
     Lists room = Lists.ofLengths(racers.stream().mapToInt(racer -> (int) racer.gain()).toArray());
     int[] ends = Arrays.copyOf(room.starts(), segments.length);
-    long weight = Sketch.weightOf(pairs, most);
     List<Stretch> pages =
         new Stretch(context.circle, (on, max) -> new Question.ColumnsOf(open, segments, on, max))
-            .split((int) (weight / context.budgets.pageWeight()) + 1);
+            .split(parts);
     for (Stretch page : pages) {
       source.read(
           page,
-          (double) weight / pages.size(),
+          (double) weight() / pages.size(),
           /* close= */ true,
           (_, sheaf) -> {
             sheaf.sketches().forEach(part -> append(part, room, ends));

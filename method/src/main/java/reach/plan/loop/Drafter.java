@@ -88,15 +88,14 @@ final class Drafter {
 
   private boolean readEveryRow;
 
-  Drafter(Context context, SampleSize size, Sketcher sketcher) {
-
+  Drafter(Context context, SampleSize size, Sketcher sketcher, Handover handover) {
     this.context = context;
     this.size = size;
     problem = context.problem;
     pool = problem.pool();
     budgets = context.budgets;
     this.sketcher = sketcher;
-    widener = new Widener(context, size, sketcher);
+    widener = new Widener(context, size, sketcher, handover);
   }
 
   /// A target with short rows gets a sample of those. Any other gets the columns of the largest
@@ -143,23 +142,23 @@ final class Drafter {
         sampler, list, rate, new Field.Largest(all.isPresent() ? lastGain : Double.MAX_VALUE));
   }
 
-  /// A sketch that should leave less doubt.
-  Turn better(Turn last, Doubt doubt) {
+  /// A sketch that should leave less doubt, or nothing after a [Handover].
+  Optional<Turn> better(Turn last, Doubt doubt) {
     Draft draft = last.draft();
     if (draft.sample().isWhole() && draft.uncovered() < FILLED_PER_SLOT * draft.spareSlots()) {
       Turn filled = rest(last);
       if (filled.draft().sample().isWhole() && filled.draft().spareSlots() > 0) {
         // Slots are still spare, so the picks reach everyone that the pool holds.
-        return filled;
+        return Optional.of(filled);
       }
     }
     double rate = size.next(draft, doubt, last.field() instanceof Field.Screened);
     if (rate > 0.5 && canReadEveryRow(draft, sketcher.cheapRows())) {
-      return exact(draft);
+      return Optional.of(exact(draft));
     }
     Blocks blocks = Blocks.of(draft);
     if (doubt.isSettled()) {
-      return deeper(last, blocks, doubt, rate);
+      return Optional.of(deeper(last, blocks, doubt, rate));
     }
     return widener.wider(last, blocks, doubt, rate);
   }

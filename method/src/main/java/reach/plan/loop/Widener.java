@@ -82,6 +82,7 @@ final class Widener {
   private final SampleSize size;
   private final Sketcher sketcher;
   private final WideLists wide;
+  private final Handover handover;
 
   /// Multiplies a screen's rows and suspects. It doubles whenever a screen leaves doubt.
   private double power = 1;
@@ -89,8 +90,9 @@ final class Widener {
   private int screens;
   private boolean readLeaders;
 
-  Widener(Context context, SampleSize size, Sketcher sketcher) {
+  Widener(Context context, SampleSize size, Sketcher sketcher, Handover handover) {
     this.context = context;
+    this.handover = handover;
     this.size = size;
     this.sketcher = sketcher;
     pool = context.problem.pool();
@@ -98,8 +100,8 @@ final class Widener {
   }
 
   /// The picks, their closest contenders, and either every segment that is large enough to matter
-  /// or a screen's suspects, whichever costs less.
-  Turn wider(Turn last, Blocks blocks, Doubt doubt, double rate) {
+  /// or a screen's suspects, whichever costs less. Nothing if following greedy costs less still.
+  Optional<Turn> wider(Turn last, Blocks blocks, Doubt doubt, double rate) {
     boolean reopened = last.field() instanceof Field.Settled && screens > 0;
     power *= last.field() instanceof Field.Screened || reopened ? 2 : 1;
     Draft draft = blocks.draft();
@@ -143,13 +145,18 @@ final class Widener {
     Optional<int[]> large =
         pool.largerThan(least).filter(all -> sketcher.costOf(all, rate) <= worth);
     if (large.isPresent() && draft.list().unlisted(large.get()).length > 0) {
-      return sketcher.columns(
-          sampler, SegmentLists.join(picks, large.get()), next, new Field.Largest(least));
+      return Optional.of(
+          sketcher.columns(
+              sampler, SegmentLists.join(picks, large.get()), next, new Field.Largest(least)));
     }
     double degree = draft.list().degree();
     if (!mayClear && isPoor(draft, doubt, screen)) {
-      return sketcher.rows(
-          sampler, degree, sketcher.rowRate(sampler.households() * degree), sketcher.rowCap());
+      return Optional.of(
+          sketcher.rows(
+              sampler, degree, sketcher.rowRate(sampler.households() * degree), sketcher.rowCap()));
+    }
+    if (handover.replacesScreen(draft, screen.bulkCost())) {
+      return Optional.empty();
     }
     wide.price(screen, meanSize(picks), next);
     Optional<Integer> like =
@@ -158,8 +165,12 @@ final class Widener {
     if (draft.list().unlisted(leaders).length > width) {
       readLeaders = true;
       power = 1;
-      return sketcher.columns(
-          sampler, SegmentLists.join(picks, leaders), next, new Field.Largest(like.orElseThrow()));
+      return Optional.of(
+          sketcher.columns(
+              sampler,
+              SegmentLists.join(picks, leaders),
+              next,
+              new Field.Largest(like.orElseThrow())));
     }
     screen = mayClear ? deep : screen;
     if (screens == 0 && wide.areNeeded()) {
@@ -175,7 +186,7 @@ final class Widener {
     Ranking suspects = found.suspects();
     if (doubt.withOutside(found.loss()).isSettled()) {
       Unread unread = Unread.cleared(context, draft, found);
-      return new Turn(draft, new Field.Settled(unread, 0, new double[0]));
+      return Optional.of(new Turn(draft, new Field.Settled(unread, 0, new double[0])));
     }
     int usual = width;
     boolean afterLeaders = readLeaders && screens == 1;
@@ -203,7 +214,7 @@ final class Widener {
             afterLeaders && width > usual,
             found.hidden(),
             draft.reach());
-    return sketcher.columns(sampler, list, next, field);
+    return Optional.of(sketcher.columns(sampler, list, next, field));
   }
 
   boolean readsWideLists() {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,8 +87,11 @@ class RaceTest {
     }
   }
 
-  @Test
-  void soDoesAPursuit() throws IOException {
+  /// The largest segments set a cutoff that must often be lowered. No bound may be under the truth.
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000, 300_000})
+  void soDoesAFollower(int heldPairs) throws IOException {
+    Budgets budgets = holding(heldPairs, TinyCatalog.BUDGETS);
     int finished = 0;
     for (long seed = 0; seed < CATALOGS; seed++) {
       TinyCatalog catalog = new TinyCatalog(seed);
@@ -98,33 +100,47 @@ class RaceTest {
       try (OneProcess product = load(catalog.source, dir.resolve("catalog-" + seed))) {
         for (int question = 0; question < 4; question++) {
           PlanRequest request = catalog.ask(150).request();
-          var pursuit =
-              new Raced<>(request, names, TinyCatalog.BUDGETS, RaceTest::pursued, shards -> shards);
-          int[] picks = product.answer(pursuit, Ask.seeded(seed)).outcome();
-          if (picks.length > request.include().size()) {
-            finished++;
-            assertThat(picks)
-                .as("catalog %d, %s", seed, request)
-                .isEqualTo(exact.plan(request).picks().toIntArray());
+          ExactGreedy.Plan greedy = exact.plan(request);
+          for (boolean largest : new boolean[] {false, true}) {
+            var follower =
+                new Raced<>(
+                    request,
+                    names,
+                    budgets,
+                    (context, counter) -> followed(context, counter, largest),
+                    shards -> shards);
+            Followed found = product.answer(follower, Ask.seeded(seed)).outcome();
+            String what = "catalog %d, %s".formatted(seed, request);
+            assertThat(found.bound).as(what).isGreaterThanOrEqualTo((double) greedy.reach());
+            assertThat(found.plan.counts().reach())
+                .as(what)
+                .isEqualTo(exact.reach(found.plan.picks(), request.target()));
+            int[] picks = found.plan.picks();
+            if (!largest
+                && picks.length > request.include().size()
+                && found.bound <= (double) found.plan.counts().reach()) {
+              finished++;
+              assertThat(picks).as(what).isEqualTo(greedy.picks().toIntArray());
+            }
           }
         }
       }
     }
-    assertThat(finished).isGreaterThan(2 * CATALOGS);
+    assertThat(finished).isGreaterThan(heldPairs == 0 ? CATALOGS : 2 * CATALOGS);
   }
 
-  /// Only the included segments, if those are good enough or it gives up.
-  private static int[] pursued(Context context, ReachCounter counter) {
-    int[] include = context.problem.include();
-    if (context.problem.pool().count() == 0) {
-      return include;
-    }
-    Function<int[], Outcome> planOf =
-        picks -> new Outcome(picks, counter.exactly(new Segments.Ranked(picks)), 0, 0);
-    return new Pursuit(context, planOf.apply(context.problem.largest()))
-        .against(planOf.apply(include), Double.MAX_VALUE)
-        .map(Outcome::picks)
-        .orElse(include);
+  private record Followed(Outcome plan, double bound) {}
+
+  /// It asks for more than any plan has, so it ends only with greedy or with its allowance.
+  private static Followed followed(Context context, ReachCounter counter, boolean largest) {
+    Problem problem = context.problem;
+    int[] picks = largest ? problem.largest() : problem.include();
+    var start = new Outcome(picks, counter.exactly(new Segments.Ranked(picks)), 0, 0);
+    Outcome plan =
+        problem.slots() == 0 || problem.pool().count() == 0
+            ? start
+            : new Follower(context, start, problem.meanDegree()).follow(2);
+    return new Followed(plan, context.ceiling.greedy());
   }
 
   /// Each chain's segments overlap only each other, and thousands tie at every step.
