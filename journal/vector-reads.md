@@ -9,7 +9,7 @@ The requests that the real planner made of one group of five were recorded; that
 They took the benchmark's live changes and the requests in turn, without reading ahead: 7M changes first, and then 20,000 for each plan. Twelve plans ran at once, each eight snapshots behind.
 The second half of the plans, 50 to 130 of them, was timed by thread CPU. Every reply was equal, byte for byte, but for its count of scanned pairs.
 
-The tool is `a97a06d3`, on the branch `wip-reads`.
+The tool is `a97a06d3`. It is in the history, and not in the tree.
 
 The machine was a Xeon with AVX-512, and had two to five times as many busy threads as cores. Times in separate runs differed by up to a half, so only ratios within a run are given. Most are of one run; the one that was repeated agreed within 2%.
 

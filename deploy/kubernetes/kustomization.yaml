@@ -2,7 +2,7 @@
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: reach
-resources: [shared, sets]
+resources: [common, sets]
 images:
   # Name the image that you built from deploy/Dockerfile.
   - {name: reach, newName: reach, newTag: latest}

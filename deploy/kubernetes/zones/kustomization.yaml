@@ -2,4 +2,4 @@
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: reach
-resources: [../shared, a, b, c]
+resources: [../common, a, b, c]
