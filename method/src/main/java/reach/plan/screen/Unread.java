@@ -133,10 +133,12 @@ public record Unread(
         screen.keptAll()
             ? Math.clamp(Math.max(gained, UNSEEN_PICKS / draft.slots()), UNSEEN / 4, UNSEEN)
             : UNSEEN;
+    // A rival leads by a whole household at least, which is much where each pick adds only a few.
+    double lead = Math.max(unseen, draft.steps().size() / draft.reach());
     double blind =
         BLIND
             * (Math.max(found, WARY * gained) * odds
-                + (unseen + UNSEEN_BY_ONE / draft.slots()) * ofAll);
+                + (lead + UNSEEN_BY_ONE / draft.slots()) * ofAll);
     double drift = DRIFT + (draft.slots() > 1 ? DRIFT_OF_FEW / draft.slots() : 0);
     double besides = Math.min(drift * gained, reopened(earlier, draft)) + screen.hidden();
     return new Unread(sizes, TAIL * found, blind, besides, screen.screenedReach());
