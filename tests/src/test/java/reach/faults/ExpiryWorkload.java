@@ -45,6 +45,7 @@ final class ExpiryWorkload {
   private List<Count> pins = List.of();
   private String wrongClock;
   private int days;
+  private int lastStep;
 
   ExpiryWorkload(LocalCluster cluster, Clocks clocks, long seed) {
     this.cluster = cluster;
@@ -164,6 +165,7 @@ final class ExpiryWorkload {
   private void passDays(int count) throws IOException, InterruptedException {
     model.pass(count);
     days += count;
+    lastStep = count;
     clocks.set(Clocks.ALL, model.today());
     clocks.mend(wrongClock);
     wrongClock = oneOf(nodes);
@@ -172,7 +174,7 @@ final class ExpiryWorkload {
   }
 
   /// Waits until a gateway with the right date shows no lag. It confirms the date if such a gateway
-  /// asks, as after a step of three days.
+  /// asks after a step of three days. After a smaller one, asking would make it wait in vain.
   private void awaitSweeps() throws InterruptedException {
     long deadline = System.nanoTime() + SWEEP_LIMIT.toNanos();
     while (!showsNoLag(anyUrl())) {
@@ -187,7 +189,7 @@ final class ExpiryWorkload {
     try {
       String metrics =
           url.equals(cluster.url(wrongClock)) ? "" : cluster.http().text(url + "/metrics");
-      if (JUMPED.matcher(metrics).find()) {
+      if (lastStep > 2 && JUMPED.matcher(metrics).find()) {
         send("/v1/expiry/date", "{\"date\": \"%s\"}".formatted(model.today()));
       }
       return NO_LAG.matcher(metrics).find();
