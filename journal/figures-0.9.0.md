@@ -1,0 +1,45 @@
+# Figures on the way to 0.9.0
+
+## With the dual bound, the follower and vector loops
+
+```sh
+./reach up --dir D --nodes 24 --shards 600 --pin-seconds 60
+./reach bench --dir D --shape wide --pairs 200M --seed 10471 --phases load,plan,check --check-answers 150 --warmup 40 --seconds 20 --ingest-alone 8
+```
+
+32 cores of an AMD EPYC that ran nothing else, with 80 planners and 2M changes a second. The builds ran alternately, three times each, on a seed that nothing was tuned on.
+In 0.8.0's first run the host's other tenants held the cores back for 2,626 core-seconds, against under 20 in any other run, so it flatters the new build. No run had a refusal or a broken promise.
+
+| | 0.8.0 | `5d413de0` |
+|---|---|---|
+| p99 wait, s | 4.47, 3.22, 2.98 | 2.25, 1.87, 1.94 |
+| median wait, s | 2.53, 1.67, 1.64 | 1.06, 1.03, 0.98 |
+| plans a second | 31, 46, 48 | 72, 75, 78 |
+| core-ms a plan, less ingest | 446, 381, 384 | 225, 233, 233 |
+| rounds at the p99 | 12, 14, 14 | 8, 8, 8 |
+| pairs scanned: mean | 10.2M, 11.2M, 10.7M | 4.9M, 5.2M, 5.1M |
+| the same, in the slowest hundredth | 27M, 31M, 33M | 10M, 21M, 16M |
+| p99 of acknowledgements, ms | 419, 252, 347 | 272, 262, 264 |
+| cores of ingest alone | 9.2, 7.7, 7.4 | 8.7, 7.8, 7.1 |
+| worst quality, of 614 to 798 answers a run | 98.5%, 98.1%, 98.0% | 98.2%, 98.8%, 98.3% |
+
+That is 1.6 times the plans, at 0.63 of the p99 of 0.8.0's two quiet runs. The aim is 2.5 times and a half, and the goal a p99 of 0.5 s. The fixes of losses are in both figures, and were not timed apart.
+Each change's own gain is in [the bound](dual-bound.md), [counts](cheaper-counts.md), [the follower](one-follower.md) and [vector loops](vector-reads.md).
+
+### Where the time goes
+
+This is the third run of `5d413de0`, on one machine. The waits of single machines in a round need a run on many.
+
+| ms | queue | snapshot | sizes | shards | solving | rest | all |
+|---|---|---|---|---|---|---|---|
+| mean plan | 768 | 11 | 46 | 83 | 108 | 16 | 1,032 |
+| slowest hundredth | 1,136 | 10 | 38 | 281 | 869 | -7 | 2,327 |
+
+| cores | solver | shards' queries | applying and merging | network and calls | compilers and collectors | other | load generator | idle |
+|---|---|---|---|---|---|---|---|---|
+| of 32 | 6.6 | 6.2 | 4.7 | 3.8 | 2.3 | 1.6 | 1.5 | 5.1 |
+
+- **The machine is busy, so each plan must do less.** Three quarters of a wait is the queue, and the mean wait is 80 over the plans a second.
+- **The solver is now the largest part:** 85 core-ms a plan, where earlier studies calculated a floor of 7. The shards' queries take 80, against a calculated 18 for five groups.
+- **The tail is solving, and no longer rounds.** The slowest hundredth solve for 800 to 870 ms, against 650 to 690 in 0.8.0's quiet runs, in half the rounds. They are mostly of the classes `include`, `no-giants`, `list` and `on-top`. They have not been profiled.
+- **The limit,** with those two floors and today's ingest, is about 900 plans a second on the 23 cores that are left, if calls cost nothing. That would be a mean wait of 0.09 s.
