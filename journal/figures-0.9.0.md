@@ -37,7 +37,7 @@ This is the third run of `5d413de0`, on one machine. The waits of single machine
 
 | cores | solver | shards' queries | applying and merging | network and calls | compilers and collectors | other | load generator | idle |
 |---|---|---|---|---|---|---|---|---|
-| of 32 | 6.6 | 6.2 | 4.7 | 3.8 | 2.3 | 1.6 | 1.5 | 5.1 |
+| of 32 | 6.6 | 6.2 | 4.7 | 3.7 | 2.3 | 1.7 | 1.5 | 5.1 |
 
 - **The machine is busy, so each plan must do less.** Three quarters of a wait is the queue, and the mean wait is 80 over the plans a second.
 - **The solver is now the largest part:** 85 core-ms a plan, where earlier studies calculated a floor of 7. The shards' queries take 80, against a calculated 18 for five groups.

@@ -16,6 +16,16 @@ In the worst, greedy's second pick adds about 255 households of its 14,953. The 
 - A screen reads the start of the circle, on which the earlier plan was chosen. A rival that was lucky there has been picked already, so those that are left show too seldom. Counts allow for that by `Hindsight`, and screens do not.
   Four of the six had the earlier plan's seed, which half of the questions did. So this is not the only cause.
 
-**To try.** Size a screen of few picks by the odds of missing a rival that would cost 5%. Or prove such plans where that is cheap, as here.
+**Tried: stronger screens.** These are the 32 plans of the four chains that had the six.
+
+| `Screen.SHARED_HITS` | under 95% | of those, on the earlier plan's seed | mean rounds | mean pairs |
+|---|---|---|---|---|
+| 70, as now | 6 | 4 | 4.5 | 5.4M |
+| 280 | 3 | 3 | 3.6 | 7.8M |
+| 1,120 | 1 | 1 | 3.1 | 8.3M |
+
+So strength alone is no fix, and what it leaves fits the second cause.
+
+**To try.** Read such a screen on a stretch of the circle that the question's own names choose, and size it by the odds of missing a rival that would cost 5%. Or prove such plans where that is cheap, as here.
 
 **Reproduction.** `eb73e71e` has `reach.study.Replay`, which is not in the tree. Its arguments `wide 40 90224 1 0 0 4 1 121` show the worst in 20 s. There is no test yet.
