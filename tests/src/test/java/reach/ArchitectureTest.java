@@ -40,6 +40,7 @@ class ArchitectureTest {
                 resideInAnyPackage(
                     "reach.catalog..",
                     "reach.plan..",
+                    "reach.gateway..",
                     "reach.store.engine..",
                     "reach.load..",
                     "reach.manifest..",

@@ -32,6 +32,8 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.ErasureSlices;
 import reach.gateway.TestGateway.Pair;
+import reach.gateway.batch.DigestFolder;
+import reach.gateway.batch.FormConverter;
 import reach.log.BlockParts;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;

@@ -9,8 +9,21 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import reach.gateway.JsonBody.Fields;
-import reach.gateway.JsonBody.Shape;
+import reach.gateway.admin.BackupRoutes;
+import reach.gateway.admin.ControlRoutes;
+import reach.gateway.admin.DigestRoutes;
+import reach.gateway.admin.FeedRoutes;
+import reach.gateway.admin.PinRoutes;
+import reach.gateway.admin.TokenRoutes;
+import reach.gateway.http.JsonBody;
+import reach.gateway.http.JsonBody.Fields;
+import reach.gateway.http.JsonBody.Shape;
+import reach.gateway.query.Questions;
+import reach.gateway.removal.DeletionRoute;
+import reach.gateway.removal.ErasureRoutes;
+import reach.gateway.removal.ExpiryRoutes;
+import reach.gateway.replace.LoadRoutes;
+import reach.gateway.replace.RevertRoute;
 import tools.jackson.databind.JsonNode;
 
 /// Holds the description's routes and requests to the server. [Api] does the same for the answers

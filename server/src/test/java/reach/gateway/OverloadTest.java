@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import reach.admission.HeapShares;
+import reach.gateway.batch.Batch;
 
 class OverloadTest extends WithGateway {
 

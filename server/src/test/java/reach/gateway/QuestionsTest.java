@@ -29,6 +29,8 @@ import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Scope;
+import reach.gateway.http.Problem;
+import reach.gateway.query.Questions;
 import tools.jackson.databind.JsonNode;
 
 class QuestionsTest {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import reach.gateway.TestGateway.Pair;
+import reach.gateway.http.Limits;
 
 class RemovalsTest extends WithGateway {
   private static final String HEADER = "segment,household,op\n";

@@ -22,6 +22,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.Change;
 import reach.gateway.TestGateway.Pair;
+import reach.gateway.replace.RevertPage;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Fate;

@@ -24,6 +24,8 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.gateway.http.Limits;
+import reach.gateway.http.Problem;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
 import reach.manifest.Envelope;

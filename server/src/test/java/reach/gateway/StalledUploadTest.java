@@ -8,6 +8,7 @@ import java.net.Socket;
 import org.eclipse.jetty.server.AbstractConnector;
 import org.eclipse.jetty.server.Connector;
 import org.junit.jupiter.api.Test;
+import reach.gateway.http.JettySettings;
 
 class StalledUploadTest extends WithGateway {
   @Test

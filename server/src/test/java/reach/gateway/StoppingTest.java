@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reach.gateway.http.JettySettings;
 
 class StoppingTest {
   @Test

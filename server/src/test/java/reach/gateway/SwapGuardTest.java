@@ -14,6 +14,8 @@ import org.roaringbitmap.RoaringBitmap;
 import reach.base.IdRules;
 import reach.base.Refusal;
 import reach.base.Scope;
+import reach.gateway.batch.BatchCsv;
+import reach.gateway.batch.SwapGuard;
 import reach.plan.Names;
 
 class SwapGuardTest {

@@ -63,6 +63,8 @@ import reach.expiry.DateVote;
 import reach.expiry.Dating;
 import reach.expiry.ExpiryClient;
 import reach.expiry.Sweeper;
+import reach.gateway.http.Backend;
+import reach.gateway.http.Queues;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.Block;
@@ -95,7 +97,7 @@ import tools.jackson.databind.JsonNode;
 
 /// A real gateway, dictionary and manifest, over a solver and a log that only record what they get.
 /// Every answer that passes through [#send] is checked against the OpenAPI description.
-final class TestGateway implements AutoCloseable, Queries {
+public final class TestGateway implements AutoCloseable, Queries {
   static final String TOKEN = "founding-token";
   static final int HEAP_BYTES = 256 << 20;
 
@@ -274,7 +276,7 @@ final class TestGateway implements AutoCloseable, Queries {
     return start.get();
   }
 
-  HttpRequest.Builder request(String path) {
+  public HttpRequest.Builder request(String path) {
     return anonymous(path).header("Authorization", "Bearer " + TOKEN);
   }
 
@@ -282,7 +284,7 @@ final class TestGateway implements AutoCloseable, Queries {
     return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + gateway.port() + path));
   }
 
-  HttpResponse<String> send(HttpRequest.Builder request) {
+  public HttpResponse<String> send(HttpRequest.Builder request) {
     try {
       HttpResponse<String> answer =
           client.send(request.build(), HttpResponse.BodyHandlers.ofString());
@@ -299,7 +301,7 @@ final class TestGateway implements AutoCloseable, Queries {
     return send(request(path));
   }
 
-  HttpResponse<String> post(String path, String json) {
+  public HttpResponse<String> post(String path, String json) {
     return send(request(path).POST(BodyPublishers.ofString(json)));
   }
 
@@ -312,7 +314,7 @@ final class TestGateway implements AutoCloseable, Queries {
   }
 
   /// Connects and sends exactly this text.
-  Socket raw(String text) throws IOException {
+  public Socket raw(String text) throws IOException {
     var socket = new Socket(InetAddress.getLoopbackAddress(), gateway.port());
     socket.setSoTimeout(60_000);
     socket.getOutputStream().write(text.getBytes(UTF_8));
@@ -359,7 +361,7 @@ final class TestGateway implements AutoCloseable, Queries {
     assertThat(catalog.namesLogged()).isZero();
   }
 
-  static JsonNode json(HttpResponse<String> answer, int status) {
+  public static JsonNode json(HttpResponse<String> answer, int status) {
     assertThat(answer.statusCode()).as(answer.body()).isEqualTo(status);
     return Json.MAPPER.readTree(answer.body());
   }

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import reach.admission.AdmissionQueue;
 import reach.admission.HeapShares;
+import reach.gateway.http.Queues;
+import reach.gateway.http.RequestClock;
 import reach.runtime.SystemScheduler;
 
 /// A query has one deadline, which covers every wait, and which ends early if its client goes.

@@ -14,6 +14,7 @@ import reach.base.Deadline;
 import reach.cluster.Authority;
 import reach.cluster.IssuedSecrets;
 import reach.cluster.Secrets;
+import reach.gateway.admin.KeyedSecret;
 import reach.manifest.IdempotencyKey;
 import reach.manifest.Token;
 import reach.manifest.client.Administration;

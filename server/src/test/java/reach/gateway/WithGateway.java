@@ -10,9 +10,9 @@ import reach.manifest.Bulletin;
 import reach.manifest.client.ManifestClient;
 
 /// Gives each test a gateway of its own.
-abstract class WithGateway {
-  @TempDir Path dir;
-  TestGateway server;
+public abstract class WithGateway {
+  @TempDir public Path dir;
+  public TestGateway server;
 
   TestGateway open() throws IOException {
     return new TestGateway(dir);

@@ -1,0 +1,150 @@
+package reach.gateway.http;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reach.api.Bearer;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.FoundingToken;
+import reach.cluster.IssuedSecrets;
+import reach.manifest.Token;
+import reach.manifest.client.Authenticator;
+import reach.runtime.Timing;
+
+/// Checks bearer tokens, and decides which routes each may use and which segments it sees. The
+/// founding token and the metrics token work even without the catalog.
+public record Access(FoundingToken foundingToken, IssuedSecrets tags, Authenticator tokens) {
+
+  /// A healthy catalog answers within this, so most requests never have their body read early.
+  private static final Duration FIRST_TRY = Duration.ofMillis(100);
+
+  /// The routes that are known to keep to a [Caller]'s scope. Any other refuses a token with
+  /// prefixes.
+  private static final Set<String> TEAM_ROUTES =
+      Set.of(
+          "POST /v1/batches",
+          "POST /v1/loads",
+          "GET /v1/loads/{id}",
+          "POST /v1/loads/{id}/commit",
+          "DELETE /v1/loads/{id}",
+          "POST /v1/deletions",
+          "POST /v1/reverts",
+          "POST /v1/details",
+          "GET /v1/feeds/{name}",
+          "POST /v1/feeds/{name}",
+          "POST /v1/plans",
+          "POST /v1/reach",
+          "GET /v1/segments",
+          "GET /v1/segment-ids",
+          "GET /v1/snapshot",
+          "GET /v1/fence",
+          "GET /v1/sketch-specs/current",
+          "GET /v1/digests",
+          "GET /v1/pin-period",
+          "GET /v1/status",
+          "GET /v1/voters",
+          "GET /metrics");
+
+  /// What a route asks of a token.
+  public enum Right {
+    METRICS,
+    STATUS,
+    READ,
+    SEARCH,
+    PLAN,
+    PRODUCE,
+    /// To delete and revert whole segments.
+    OWN,
+    OPERATE;
+
+    boolean heldBy(Token token) {
+      Token.Role role = token.role();
+      boolean ownsItsSegments = role == Token.Role.PRODUCER && token.team() != null;
+      return switch (this) {
+        case METRICS, STATUS, READ -> true;
+        case SEARCH -> role != Token.Role.PRODUCER || ownsItsSegments;
+        case PLAN -> role != Token.Role.PRODUCER;
+        case PRODUCE -> role != Token.Role.PLANNER;
+        case OWN -> role == Token.Role.OPERATOR || ownsItsSegments;
+        case OPERATE -> role == Token.Role.OPERATOR;
+      };
+    }
+
+    /// Status and metrics are what tell an operator of a lost quorum, so they are served during it.
+    boolean outlastsQuorum() {
+      return this == METRICS || this == STATUS;
+    }
+  }
+
+  /// @param route a method and a path
+  /// @param deadline is asked for only if the catalog is slow
+  /// @param onName hears the name of a valid token, even one that lacks the right
+  Caller check(
+      @Nullable String authorization,
+      String route,
+      Right right,
+      Supplier<Deadline> deadline,
+      Consumer<String> onName) {
+    String secret = Bearer.tokenIn(authorization);
+    if (foundingToken.is(secret)) {
+      onName.accept("(founding)");
+      return Caller.UNLIMITED;
+    }
+    if (foundingToken.isMetricsToken(secret)) {
+      onName.accept("(metrics)");
+      if (right != Right.METRICS) {
+        throw new Refusal(Reason.FORBIDDEN, "the metrics token may only read /metrics");
+      }
+      return Caller.UNLIMITED;
+    }
+    Optional<Token> issued = find(secret, deadline);
+    // The roll that replaces the founding token asks for the status before this gateway restarts.
+    if (issued.isEmpty() && right == Right.STATUS && foundingToken.isNext(secret)) {
+      onName.accept("(founding)");
+      return Caller.UNLIMITED;
+    }
+    Token token = issued.orElseThrow(Access::noSuchToken);
+    onName.accept(token.name());
+    if (tags.hasEnded(secret)) {
+      throw new Refusal(
+          Reason.UNAUTHENTICATED,
+          "the token ended when the cluster's authority was replaced; an operator must revoke it and issue another");
+    }
+    if (!right.heldBy(token)) {
+      throw new Refusal(Reason.FORBIDDEN, "a " + token.role().label() + " token may not do this");
+    }
+    if (token.team() != null && !TEAM_ROUTES.contains(route)) {
+      throw new Refusal(Reason.FORBIDDEN, "a token with prefixes may not do this");
+    }
+    return Caller.of(token);
+  }
+
+  /// For a caller that has passed [#check]. Never blocks.
+  void refuseIfKnownToHaveEnded(Caller caller) {
+    String bearer = caller.bearer();
+    if (bearer != null && tokens.isKnownToHaveEnded(bearer)) {
+      throw noSuchToken();
+    }
+  }
+
+  private static Refusal noSuchToken() {
+    return new Refusal(Reason.UNAUTHENTICATED, "the token is wrong or revoked, or has expired");
+  }
+
+  private Optional<Token> find(String secret, Supplier<Deadline> deadline) {
+    try {
+      return tokens.authenticate(secret, Deadline.after(FIRST_TRY));
+    } catch (Refusal _) {
+      Optional<String> lostQuorum = tokens.manifest().lostQuorum();
+      if (lostQuorum.isPresent()) {
+        throw new Refusal(Reason.UNAVAILABLE, lostQuorum.get());
+      }
+      return tokens.authenticate(secret, deadline.get().atMost(Timing.LONG_TIMEOUT));
+    }
+  }
+}

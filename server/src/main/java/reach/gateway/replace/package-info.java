@@ -1,0 +1,5 @@
+/// The routes that replace whole segments: loads and reverts.
+@NullMarked
+package reach.gateway.replace;
+
+import org.jspecify.annotations.NullMarked;
