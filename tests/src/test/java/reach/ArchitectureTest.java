@@ -60,6 +60,20 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyTheOpeningOfFilesAndTheReplayOfLogsKnowEarlierReleases() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("..legacy", "reach.manifest.machine")
+        .and()
+        .haveNameNotMatching(
+            "reach.shard.(StoreOpener|DiskStores|ReplicaManager|Replicas|ShardNode)([$].*)?")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("reach..legacy")
+        .check(PRODUCT);
+  }
+
+  @Test
   void onlyItsAdapterKnowsRatis() {
     noClasses()
         .that()

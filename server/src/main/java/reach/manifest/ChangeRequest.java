@@ -52,7 +52,7 @@ public record ChangeRequest(
     this(key, effect, kinds, fence, noAddsSince, null, null, null, null, null);
   }
 
-  /// The cases of a change's digests and UUIDs, for the [reach.manifest.machine.CaseTable].
+  /// The cases of a change's digests and UUIDs, for the [reach.manifest.legacy.CaseTable].
   ///
   /// @param checked of those that must be in the cluster's case
   /// @param added of those that it adds, which settle the case of a new length

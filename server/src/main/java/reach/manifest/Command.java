@@ -122,13 +122,13 @@ public sealed interface Command {
   /// Gives the restore under way its backup's settings of digests.
   record RestoreDigests(long origin, DigestSettings settings) implements Command {}
 
-  /// Release 0.6.0 stored it; see [reach.manifest.machine.CaseTable].
+  /// Release 0.6.0 stored it; see [reach.manifest.legacy.CaseTable].
   ///
   /// @param adds whether digests are stored in these cases, which settles a new length or a
   ///   [GuessCase]. Otherwise it only read.
   record MatchCases(long bits, boolean adds) implements Command {}
 
-  /// Release 0.6.0 stored it; see [reach.manifest.machine.CaseTable].
+  /// Release 0.6.0 stored it; see [reach.manifest.legacy.CaseTable].
   ///
   /// @param guesses whether a batch was about to settle this case, though none of its households
   ///   was stored. Otherwise it only read.

@@ -14,7 +14,7 @@ import reach.store.Store;
 import reach.store.details.DetailMender;
 import reach.store.engine.LsmStore;
 import reach.store.engine.mend.Mender;
-import reach.store.migration.Conversion;
+import reach.store.legacy.Conversion;
 
 /// The stores of a real node, in this release's format or in 0.3.0's.
 public final class DiskStores implements StoreOpener {

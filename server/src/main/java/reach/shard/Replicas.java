@@ -14,6 +14,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.runtime.Host;
+import reach.shard.legacy.Conversions;
 
 /// A node's replicas by group. Only the [ReplicaManager] adds and removes them.
 final class Replicas {

@@ -32,6 +32,7 @@ import reach.runtime.Loop;
 import reach.runtime.SystemDisk;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
+import reach.shard.legacy.Conversions;
 import reach.sketch.Households;
 import reach.store.SnapshotReader;
 import reach.store.Store;

@@ -14,7 +14,7 @@ import reach.sketch.Households;
 import reach.store.Donors;
 import reach.store.Store;
 import reach.store.details.DetailMender;
-import reach.store.migration.Conversion;
+import reach.store.legacy.Conversion;
 
 /// Opens the store in a folder, or creates one if the folder is empty.
 @FunctionalInterface

@@ -14,6 +14,7 @@ import reach.manifest.ChangeRequest.Stage;
 import reach.manifest.Command;
 import reach.manifest.IdempotencyKey;
 import reach.manifest.Verdict;
+import reach.manifest.legacy.CaseTable;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 

@@ -3,6 +3,6 @@
 /// Nothing else knows format 1. At every moment each pair is in an old file, or has been read back
 /// from the new store after reopening it. One thread uses a [Conversion] at a time.
 @NullMarked
-package reach.store.migration;
+package reach.store.legacy;
 
 import org.jspecify.annotations.NullMarked;

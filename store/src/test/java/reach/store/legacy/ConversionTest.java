@@ -1,4 +1,4 @@
-package reach.store.migration;
+package reach.store.legacy;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;

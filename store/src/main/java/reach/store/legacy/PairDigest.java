@@ -1,4 +1,4 @@
-package reach.store.migration;
+package reach.store.legacy;
 
 import it.unimi.dsi.fastutil.HashCommon;
 

@@ -1,4 +1,4 @@
-package reach.shard;
+package reach.shard.legacy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,12 +14,13 @@ import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
 import reach.runtime.Host;
 import reach.runtime.Timing;
-import reach.store.migration.Conversion;
+import reach.shard.ShardReport;
+import reach.store.legacy.Conversion;
 
 /// A node's replicas that wait to be converted from 0.3.0's format. They are converted one at a
 /// time, which bounds the heap and the disk that it takes. Only [#state] may be called by any
 /// thread but the [ReplicaManager]'s.
-final class Conversions {
+public final class Conversions {
   private static final Logger LOG = LoggerFactory.getLogger(Conversions.class);
 
   /// What the node reports.
@@ -27,7 +28,8 @@ final class Conversions {
   /// @param claims never verified, so they show that the data is here, but count as no copy
   /// @param stuck the groups whose last step found too little room, or a failing disk
   /// @param description for operators; empty if nothing is left to convert
-  record State(List<ShardReport.Claim> claims, List<Integer> stuck, Optional<String> description) {
+  public record State(
+      List<ShardReport.Claim> claims, List<Integer> stuck, Optional<String> description) {
     static final State NONE = new State(List.of(), List.of(), Optional.empty());
   }
 
@@ -43,30 +45,30 @@ final class Conversions {
   private Deadline nextLog;
   private volatile State state = State.NONE;
 
-  Conversions(Host host) {
+  public Conversions(Host host) {
     this.host = host;
     nextLog = host.scheduler().after(Duration.ZERO);
   }
 
-  State state() {
+  public State state() {
     return state;
   }
 
-  boolean has(int group) {
+  public boolean has(int group) {
     return waiting.containsKey(group);
   }
 
-  List<Integer> groups() {
+  public List<Integer> groups() {
     return List.copyOf(waiting.keySet());
   }
 
   /// @param rank the lowest goes first
-  void add(int group, Conversion conversion, int rank) {
+  public void add(int group, Conversion conversion, int rank) {
     waiting.put(group, new Waiting(conversion, rank));
     publish();
   }
 
-  void remove(int group) throws IOException {
+  public void remove(int group) throws IOException {
     Waiting removed = waiting.remove(group);
     if (removed != null) {
       obstacles.remove(group);
@@ -77,7 +79,7 @@ final class Conversions {
   }
 
   /// The group to work on: the one in hand until it ends or is stuck.
-  Optional<Integer> next() {
+  public Optional<Integer> next() {
     return waiting.entrySet().stream()
         .filter(each -> isDue(each.getKey()))
         .min(Comparator.comparingInt(each -> each.getKey() == current ? -1 : each.getValue().rank))
@@ -91,7 +93,7 @@ final class Conversions {
 
   /// Converts a little of a group, and gives the new store's folder once that is whole. A fault of
   /// the disk puts the group off for a while; damage is thrown.
-  Optional<Path> step(int group) throws IOException {
+  public Optional<Path> step(int group) throws IOException {
     Conversion conversion = Optional.ofNullable(waiting.get(group)).orElseThrow().conversion;
     current = group;
     try {

@@ -1,4 +1,4 @@
-package reach.store.migration;
+package reach.store.legacy;
 
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,4 +1,4 @@
-package reach.manifest.machine;
+package reach.manifest.legacy;
 
 import static reach.base.Checks.require;
 
@@ -22,7 +22,7 @@ import reach.wire.WireWriter;
 ///
 /// The first change to add a length settled its case, and a load did so as it committed. A case
 /// that was a [reach.manifest.Command.GuessCase] could be corrected once.
-final class CaseTable {
+public final class CaseTable {
   private static final long EACH_LENGTH = 0x5555_5555_5555_5555L;
 
   private long settled;
@@ -32,7 +32,7 @@ final class CaseTable {
   private final TreeMap<Long, Long> guesses = new TreeMap<>();
 
   /// A guess is not trusted, and nor is the case of a load that has yet to commit.
-  DigestSettings asSettings(DigestCase otherLengths) {
+  public DigestSettings asSettings(DigestCase otherLengths) {
     long doubtful = guesses.keySet().stream().reduce(0L, (all, one) -> all | (one & settled));
     for (Digests load : staged.values()) {
       doubtful |= load.added().bits() & ~lengthsOf(settled);
@@ -45,13 +45,13 @@ final class CaseTable {
   }
 
   /// See [reach.manifest.Command.MatchCases].
-  void settle(long cases) {
+  public void settle(long cases) {
     long guessed = guesses.keySet().stream().reduce(0L, (all, one) -> all | one);
     settled = matched(settled & ~lengthsOf(guessed & lengthsOf(cases)), cases);
     dropGuesses(cases);
   }
 
-  void guess(long one, long snapshot) {
+  public void guess(long one, long snapshot) {
     if ((one & ~lengthsOf(settled)) != 0) {
       dropGuesses(one);
       guesses.put(one, snapshot);
@@ -63,18 +63,18 @@ final class CaseTable {
   }
 
   /// They are stored apart from the rest, among the checkpoint's fields.
-  Map<Long, Long> guesses() {
+  public Map<Long, Long> guesses() {
     return guesses;
   }
 
-  CaseTable copy() {
+  public CaseTable copy() {
     var copy = new CaseTable();
     copy.settled = settled;
     copy.staged.putAll(staged);
     return copy;
   }
 
-  Verdict judge(ChangeRequest request) {
+  public Verdict judge(ChangeRequest request) {
     try {
       var _ = matched(settled, digestsOf(request).checked().bits());
       return Verdict.NEW;
@@ -84,7 +84,7 @@ final class CaseTable {
   }
 
   /// Records a request that was judged new.
-  void add(ChangeRequest request) {
+  public void add(ChangeRequest request) {
     Digests digests = digestsOf(request);
     if (request.effect() instanceof Stage stage) {
       if (!digests.equals(Digests.NONE)) {
@@ -135,7 +135,7 @@ final class CaseTable {
     return ((cases | cases >>> 1) & EACH_LENGTH) * DigestCases.BOTH;
   }
 
-  void write(WireWriter out) {
+  public void write(WireWriter out) {
     out.writeLong(settled);
     out.writeVarint(staged.size());
     staged.forEach(
@@ -146,7 +146,7 @@ final class CaseTable {
         });
   }
 
-  static CaseTable read(WireReader in) {
+  public static CaseTable read(WireReader in) {
     var table = new CaseTable();
     table.settled = in.readLong();
     for (int left = in.readCount(3 * Long.BYTES); left > 0; left--) {
