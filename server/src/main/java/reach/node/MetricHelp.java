@@ -28,6 +28,11 @@ final class MetricHelp implements MeterFilter {
               "reach.query.answers.seconds",
               "Where answered queries spent their time, by stage and wait"),
           entry("reach.query.stage", "Where queries spend their time, by stage"),
+          entry("reach.round.all", "When all calls of a round had been answered"),
+          entry("reach.round.half", "When half of a round's calls had been answered"),
+          entry("reach.round.most", "When nine tenths of a round's calls had been answered"),
+          entry("reach.round.tail.seconds", "How long rounds waited for their last tenth, by the last group"),
+          entry("reach.shard.query", "How long queries wait for a thread, and then take to answer, by stage"),
           entry(
               "reach.shard.snapshot.wait",
               "How long queries wait for a replica to reach their snapshot"),

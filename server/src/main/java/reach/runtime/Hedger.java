@@ -46,12 +46,14 @@ public final class Hedger {
 
   private final Transport transport;
   private final Scheduler scheduler;
+  private final MeterRegistry meters;
   private final HealthTable health;
   private final ReplicaPolicy.Shared replicas;
 
   public Hedger(Transport transport, Scheduler scheduler, MeterRegistry meters) {
     this.transport = transport;
     this.scheduler = scheduler;
+    this.meters = meters;
     health = new HealthTable(transport, scheduler);
     replicas = new ReplicaPolicy.Shared(health, meters);
     Gauge.builder("reach.replicas.avoided", replicas, ReplicaPolicy.Shared::countAvoided)
@@ -62,6 +64,7 @@ public final class Hedger {
   private Hedger(Hedger original, Transport transport) {
     this.transport = transport;
     scheduler = original.scheduler;
+    meters = original.meters;
     health = original.health;
     replicas = original.replicas;
   }
@@ -73,6 +76,10 @@ public final class Hedger {
 
   public Transport transport() {
     return transport;
+  }
+
+  public MeterRegistry meters() {
+    return meters;
   }
 
   public Scheduler scheduler() {

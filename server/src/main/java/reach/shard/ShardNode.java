@@ -63,6 +63,8 @@ public final class ShardNode implements AutoCloseable {
   private final QueryLoad queries;
   private final StepServer stream;
   private final Timer catchUp;
+  private final Timer queueing;
+  private final Timer answering;
   private final List<Loop> compactors;
   private final List<Loop> loops = new ArrayList<>();
 
@@ -80,6 +82,8 @@ public final class ShardNode implements AutoCloseable {
         new StreamRoutes(host.config().sharding().groups(), manifest, host.hedger(), host.name());
     stream = StepServer.start(routes, new StreamedReplicas(replicas, manifest.newest()));
     catchUp = host.meters().timer("reach.shard.snapshot.wait");
+    queueing = host.meters().timer("reach.shard.query", "stage", "queue");
+    answering = host.meters().timer("reach.shard.query", "stage", "answer");
     compactors =
         IntStream.range(0, Math.min(cores, MAX_COMPACTORS))
             .mapToObj(i -> new Loop(host.scheduler(), "compact-" + i))
@@ -112,6 +116,9 @@ public final class ShardNode implements AutoCloseable {
     node.source.serve();
     node.manager.serve();
     host.transport().serve(GroupCall.METHOD, node::dispatch, QueryLanes.skippingLate(node::query));
+    Gauge.builder("reach.shard.applied", node, ShardNode::applied)
+        .description("The snapshot that this node's slowest replica has reached, or 0 if it has none")
+        .register(host.meters());
     Gauge.builder("reach.shard.lag", node, ShardNode::lag)
         .description("Snapshots by which this node's slowest replica is behind")
         .register(host.meters());
@@ -169,13 +176,26 @@ public final class ShardNode implements AutoCloseable {
         .whenApplied(replica.store().snapshotOf(call.request()), deadline)
         .thenRun(
             () -> {
-              catchUp.record(host.scheduler().clock().nanos() - start, TimeUnit.NANOSECONDS);
+              long applied = recordSince(start, catchUp);
               if (background) {
                 lanes.runInBackground(query, deadline);
               } else {
-                lanes.run(query, deadline);
+                lanes.run(() -> runTimed(query, applied), deadline);
               }
             });
+  }
+
+  private void runTimed(Runnable query, long queuedAt) {
+    long begun = recordSince(queuedAt, queueing);
+    query.run();
+    recordSince(begun, answering);
+  }
+
+  /// Returns the time now.
+  private long recordSince(long startNanos, Timer timer) {
+    long now = host.scheduler().clock().nanos();
+    timer.record(now - startNanos, TimeUnit.NANOSECONDS);
+    return now;
   }
 
   private byte[] query(byte[] message, Deadline deadline) throws IOException {
@@ -250,6 +270,10 @@ public final class ShardNode implements AutoCloseable {
     source.expireLeases();
     abandonedLoads.dropIfDiskFails();
     return Timing.CHECK_PERIOD;
+  }
+
+  private long applied() {
+    return replicas.working().stream().mapToLong(replica -> replica.claim().applied()).min().orElse(0);
   }
 
   private long lag() {

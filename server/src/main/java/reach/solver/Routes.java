@@ -123,13 +123,16 @@ public final class Routes {
   private Route throughHubs(Errand.Kind kind) {
     HubTable table = hubs.get(self);
     Supplier<Cohort> cohort = cohorts(kind, sections.size(), HUB_WEIGHT * weightOf(kind));
+    var timer = new RoundTimer(hedger.meters(), scheduler().clock(), "hubs", kind, sections.size());
     return new HubRoute(
         sections,
         (part, message, deadline) -> {
           Deadline usual = scheduler().after(Timing.BRIEF_TIMEOUT);
           Supplier<List<Address>> candidates =
               () -> usual.passed() ? lastHubsOf(part, table) : hubsOf(part, table);
-          return hedger.callReplica(candidates, Hub.METHOD, message, cohort.get(), 0, deadline);
+          var call = hedger.callReplica(candidates, Hub.METHOD, message, cohort.get(), 0, deadline);
+          // The roll call of a late section asks for single groups.
+          return part.size() > 1 ? timer.timing(part.first(), call) : call;
         },
         table::group);
   }
@@ -163,16 +166,17 @@ public final class Routes {
 
   private Route directly(Section groups, Errand.Kind kind, IntFunction<List<Address>> replicas) {
     Supplier<Cohort> cohort = cohorts(kind, groups.size(), weightOf(kind));
+    var timer = new RoundTimer(hedger.meters(), scheduler().clock(), "groups", kind, groups.size());
     return new DirectRoute(
         groups,
         (group, request, deadline) ->
-            hedger.callReplica(
+            timer.timing(group, hedger.callReplica(
                 () -> replicas.apply(group),
                 GroupCall.METHOD,
                 new GroupCall(group, kind.isBackground(), request).toBytes(),
                 cohort.get(),
                 affinity.of(request),
-                deadline));
+                deadline)));
   }
 
   /// The cohort of each call of a round. Sums start a few at a time, and a long job's calls wait
