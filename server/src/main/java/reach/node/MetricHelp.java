@@ -31,8 +31,12 @@ final class MetricHelp implements MeterFilter {
           entry("reach.round.all", "When all calls of a round had been answered"),
           entry("reach.round.half", "When half of a round's calls had been answered"),
           entry("reach.round.most", "When nine tenths of a round's calls had been answered"),
-          entry("reach.round.tail.seconds", "How long rounds waited for their last tenth, by the last group"),
-          entry("reach.shard.query", "How long queries wait for a thread, and then take to answer, by stage"),
+          entry(
+              "reach.round.tail.seconds",
+              "How long rounds waited for their last tenth, by the last group"),
+          entry(
+              "reach.shard.query",
+              "How long queries wait for a thread, and then take to answer, by stage"),
           entry(
               "reach.shard.snapshot.wait",
               "How long queries wait for a replica to reach their snapshot"),

@@ -117,7 +117,8 @@ public final class ShardNode implements AutoCloseable {
     node.manager.serve();
     host.transport().serve(GroupCall.METHOD, node::dispatch, QueryLanes.skippingLate(node::query));
     Gauge.builder("reach.shard.applied", node, ShardNode::applied)
-        .description("The snapshot that this node's slowest replica has reached, or 0 if it has none")
+        .description(
+            "The snapshot that this node's slowest replica has reached, or 0 if it has none")
         .register(host.meters());
     Gauge.builder("reach.shard.lag", node, ShardNode::lag)
         .description("Snapshots by which this node's slowest replica is behind")
@@ -273,7 +274,10 @@ public final class ShardNode implements AutoCloseable {
   }
 
   private long applied() {
-    return replicas.working().stream().mapToLong(replica -> replica.claim().applied()).min().orElse(0);
+    return replicas.working().stream()
+        .mapToLong(replica -> replica.claim().applied())
+        .min()
+        .orElse(0);
   }
 
   private long lag() {

@@ -170,13 +170,15 @@ public final class Routes {
     return new DirectRoute(
         groups,
         (group, request, deadline) ->
-            timer.timing(group, hedger.callReplica(
-                () -> replicas.apply(group),
-                GroupCall.METHOD,
-                new GroupCall(group, kind.isBackground(), request).toBytes(),
-                cohort.get(),
-                affinity.of(request),
-                deadline)));
+            timer.timing(
+                group,
+                hedger.callReplica(
+                    () -> replicas.apply(group),
+                    GroupCall.METHOD,
+                    new GroupCall(group, kind.isBackground(), request).toBytes(),
+                    cohort.get(),
+                    affinity.of(request),
+                    deadline)));
   }
 
   /// The cohort of each call of a round. Sums start a few at a time, and a long job's calls wait

@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
     mixinStandardHelpOptions = true)
 public final class Harness {
   private static final Duration AFTER_BULK = Duration.ofMinutes(1);
+  private static final Duration STOP_POLL = Duration.ofMillis(200);
 
   private Harness() {}
 
@@ -251,6 +252,8 @@ public final class Harness {
       @Option(names = "--history", required = true) Path file,
       @Option(names = "--flood-every", description = "Seconds of calm before each flood.")
           @Nullable Integer calm,
+      @Option(names = "--stop-file", description = "Ends the time early once it exists.")
+          @Nullable Path stopFile,
       @Option(
               names = "--then-bulk-load",
               description = "When the time is up, sends 24 million pairs through the first URL.")
@@ -264,7 +267,7 @@ public final class Harness {
           workload -> {
             System.out.println("The base data is in. Inject faults for " + load.duration());
             if (calm == null) {
-              Thread.sleep(load.duration());
+              sleep(load.duration(), stopFile);
             } else {
               floodFor(load.duration(), Duration.ofSeconds(calm), workload);
             }
@@ -297,6 +300,14 @@ public final class Harness {
       @Parameters(paramLabel = "HOW", description = "${COMPLETION-CANDIDATES}") Disks.Damage how)
       throws IOException {
     System.out.println(how + ": " + Disks.damage(folder, how, new SplittableRandom()));
+  }
+
+  private static void sleep(Duration duration, @Nullable Path stopFile)
+      throws InterruptedException {
+    long deadline = System.nanoTime() + duration.toNanos();
+    while (System.nanoTime() - deadline < 0 && (stopFile == null || !Files.exists(stopFile))) {
+      Thread.sleep(STOP_POLL);
+    }
   }
 
   private static void floodFor(Duration duration, Duration calm, Workload workload)

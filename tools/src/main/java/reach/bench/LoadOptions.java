@@ -2,7 +2,10 @@ package reach.bench;
 
 import static reach.base.Checks.require;
 
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import reach.bench.drive.BulkLoad;
 import reach.bench.drive.Traffic;
@@ -51,6 +54,19 @@ final class LoadOptions {
   private int seconds = 60;
 
   @Option(
+      names = "--stop-file",
+      paramLabel = "FILE",
+      description = "End the window once this exists.")
+  private @Nullable Path stopFile;
+
+  @Option(
+      names = "--foreign",
+      paramLabel = "PREFIX",
+      description =
+          "Exclude another program's segments, which must share no household with the data.")
+  private List<String> foreign = List.of();
+
+  @Option(
       names = "--ingest-alone",
       paramLabel = "S",
       description = "Seconds to measure ingest's CPU for, after the planners. Needs --dir.")
@@ -72,7 +88,9 @@ final class LoadOptions {
         Duration.ofSeconds(warmUp),
         Duration.ofSeconds(seconds),
         Duration.ofSeconds(local ? ingestAlone : 0),
-        part);
+        part,
+        stopFile,
+        foreign);
   }
 
   private static void requireRange(String option, int value, int least, int most) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 import reach.bench.FakeGateway.Bug;
 import reach.bench.history.History;
+import reach.bench.history.Run;
 
 class BenchCommandTest {
   @TempDir Path folder;
@@ -35,12 +36,17 @@ class BenchCommandTest {
 
   private Outcome bench(FakeGateway gateway, String... more) throws IOException {
     String usual = "--pairs=10k --planners=1 --ingest=2000 --batch-rows=400 --warmup=1 --seconds=1";
-    List<String> words = new ArrayList<>(List.of(usual.split(" ", -1)));
+    List<String> words = words(gateway, usual);
+    words.addAll(List.of(more));
+    return run(words);
+  }
+
+  private List<String> words(FakeGateway gateway, String options) throws IOException {
+    List<String> words = new ArrayList<>(List.of(options.split(" ", -1)));
     words.add("--url=" + gateway.url());
     words.add("--token-file=" + Files.writeString(folder.resolve("token"), "secret"));
     words.add("--history=" + folder.resolve("history"));
-    words.addAll(List.of(more));
-    return run(words);
+    return words;
   }
 
   @Test
@@ -79,6 +85,27 @@ class BenchCommandTest {
     try (FakeGateway empty = new FakeGateway(Bug.NONE)) {
       assertThat(bench(empty).output()).contains("needs a new --history");
     }
+  }
+
+  @Test
+  void stopFileEndsTheWindowAndTheRunCanStillBeChecked() throws IOException {
+    try (FakeGateway gateway = new FakeGateway(Bug.NONE)) {
+      assertThat(bench(gateway, "--phases=load").status()).isZero();
+      List<String> words =
+          words(
+              gateway,
+              "--pairs=10k --planners=1 --ingest=2000 --batch-rows=400 --warmup=1 --seconds=3600");
+      words.addAll(
+          List.of(
+              "--phases=plan,check",
+              "--check-seconds=0",
+              "--foreign=other/",
+              "--stop-file=" + Files.createFile(folder.resolve("stop"))));
+      assertThat(run(words).status()).isZero();
+    }
+    Run stopped = History.read(List.of(folder)).runs().getLast();
+    assertThat(stopped.windowMicros()).isBetween(1L, 3_599_000_000L);
+    assertThat(stopped.timeline()).isNotNull();
   }
 
   @Test

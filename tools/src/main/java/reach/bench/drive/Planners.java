@@ -1,7 +1,9 @@
 package reach.bench.drive;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 import reach.api.PlanAnswer;
 import reach.base.Refusal;
@@ -18,11 +20,20 @@ final class Planners {
   private final ReachClient client;
   private final Generator data;
   private final Workload workload;
+  private final List<String> foreign;
   private final Recorder recorder;
   private final Repeats repeats;
   private final AtomicLong turns = new AtomicLong();
 
-  Planners(ReachClient client, Generator data, Mix mix, Recorder recorder, Repeats repeats) {
+  /// @param foreign prefixes of segments that are not the data's, and that every question excludes
+  Planners(
+      ReachClient client,
+      Generator data,
+      Mix mix,
+      List<String> foreign,
+      Recorder recorder,
+      Repeats repeats) {
+    this.foreign = foreign;
     this.repeats = repeats;
     this.client = client;
     this.data = data;
@@ -31,13 +42,16 @@ final class Planners {
   }
 
   /// @param numbering gives the question number for each turn
-  Crew start(int planners, LongUnaryOperator numbering, long untilMicros) {
+  Crew start(int planners, LongUnaryOperator numbering, BooleanSupplier goOn) {
     return new Crew(
         "planner",
         planners,
         _ -> {
-          while (recorder.micros() < untilMicros) {
-            ask(workload.question(numbering.applyAsLong(turns.getAndIncrement())));
+          while (goOn.getAsBoolean()) {
+            ask(
+                workload
+                    .question(numbering.applyAsLong(turns.getAndIncrement()))
+                    .excluding(foreign));
           }
         });
   }
@@ -54,6 +68,7 @@ final class Planners {
       plan = Optional.empty();
     }
     long wait = recorder.micros() - start;
+    recorder.plansRefused(client.refusalsSeen());
     Exchange.Answer answer = null;
     if (plan.isPresent()) {
       recorder.saw(plan.get().snapshot());

@@ -96,6 +96,7 @@ final class Producers {
     Optional<Receipt> receipt = Patience.persist(() -> client.ingest(body, ATTEMPT, Set.of(), key));
     long snapshot = receipt.map(Receipt::snapshot).orElse(Batch.NEVER);
     recorder.add(new Batch(number, seen, snapshot, due, recorder.micros() - due));
+    recorder.batchesRefused(client.refusalsSeen());
     if (receipt.isPresent()) {
       recorder.saw(snapshot);
       if (receipt.get().pairs() != feed.rows()) {

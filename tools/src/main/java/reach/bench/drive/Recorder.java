@@ -9,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import reach.bench.history.Batch;
 import reach.bench.history.Exchange;
 import reach.bench.history.Run;
+import reach.bench.history.Timeline;
 import reach.generate.Part;
 import reach.generate.Recipe;
 
@@ -23,10 +24,13 @@ final class Recorder {
 
   private final Duration warmUp;
   private final long zeroNanos;
+  private final long zeroEpochMicros;
   private final AtomicLong seen;
   private final List<Batch> batches = new ArrayList<>();
   private final List<Exchange> exchanges = new ArrayList<>();
   private final List<String> broken = new ArrayList<>();
+  private final List<Long> planRefusals = new ArrayList<>();
+  private final List<Long> batchRefusals = new ArrayList<>();
   private final int[] withPicks;
   private final Random random = new Random(KEPT_PLANS);
 
@@ -35,6 +39,7 @@ final class Recorder {
     this.warmUp = warmUp;
     withPicks = new int[Math.ceilDiv(KEPT_PLANS, part.count())];
     zeroNanos = System.nanoTime() + warmUp.toNanos();
+    zeroEpochMicros = 1_000 * (System.currentTimeMillis() + warmUp.toMillis());
     seen = new AtomicLong(snapshot);
   }
 
@@ -72,6 +77,20 @@ final class Recorder {
     }
   }
 
+  synchronized void plansRefused(long soFar) {
+    noteRefusals(planRefusals, soFar);
+  }
+
+  synchronized void batchesRefused(long soFar) {
+    noteRefusals(batchRefusals, soFar);
+  }
+
+  private void noteRefusals(List<Long> times, long soFar) {
+    while (times.size() < soFar) {
+      times.add(micros());
+    }
+  }
+
   synchronized void broke(String promise) {
     if (broken.size() < KEPT_BROKEN) {
       broken.add(promise);
@@ -89,6 +108,7 @@ final class Recorder {
         windowMicros,
         List.copyOf(batches),
         List.copyOf(exchanges),
-        List.copyOf(broken));
+        List.copyOf(broken),
+        new Timeline(zeroEpochMicros, List.copyOf(planRefusals), List.copyOf(batchRefusals)));
   }
 }

@@ -1,7 +1,11 @@
 package reach.bench.drive;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import reach.bench.history.History;
 import reach.bench.history.Run;
@@ -20,6 +24,8 @@ import reach.generate.Recipe;
 /// Ingest runs throughout, so the last answers come under the same load as the rest.
 ///
 /// @param ingestAlone how long to measure the CPU that ingest takes with no planners
+/// @param stopFile ends the window early once it exists
+/// @param foreign prefixes of other programs' segments
 public record Traffic(
     Mix mix,
     int planners,
@@ -28,7 +34,10 @@ public record Traffic(
     Duration warmUp,
     Duration window,
     Duration ingestAlone,
-    Part part) {
+    Part part,
+    @Nullable Path stopFile,
+    List<String> foreign) {
+  private static final long STOP_POLL_MICROS = 200_000;
 
   /// The CPU of one period.
   ///
@@ -68,7 +77,7 @@ public record Traffic(
     LiveFeed feed = recipe.feed(data, batchRows);
     long firstBatch = earlier.nextBatch();
     long firstQuestion = earlier.nextQuestion();
-    long windowMicros = window.toNanos() / 1_000;
+    var windowMicros = new AtomicLong(window.toNanos() / 1_000);
     try (ReachClient asking = connection.open();
         ReachClient sending = connection.open();
         Gateways gateways = new Gateways(connection)) {
@@ -83,29 +92,48 @@ public record Traffic(
       MetricGrowth metrics;
       try {
         Crew crew =
-            new Planners(asking, data, mix, recorder, repeats)
-                .start(planners, turn -> part.item(firstQuestion, turn), windowMicros);
+            new Planners(asking, data, mix, foreign, recorder, repeats)
+                .start(
+                    planners,
+                    turn -> part.item(firstQuestion, turn),
+                    () -> recorder.micros() < windowMicros.get());
         recorder.sleepUntil(0);
         var before = gateways.get("/metrics");
-        busy = cpu(recorder, window, nodes);
+        busy = cpu(recorder, nodes, () -> sitOut(recorder, windowMicros));
         metrics = new MetricGrowth(before.join(), gateways.get("/metrics").join());
         crew.join();
-        alone = ingestAlone.isZero() ? null : cpu(recorder, ingestAlone, nodes);
+        alone =
+            ingestAlone.isZero()
+                ? null
+                : cpu(
+                    recorder,
+                    nodes,
+                    () -> recorder.sleepUntil(recorder.micros() + ingestAlone.toNanos() / 1_000));
         repeated = repeats.run(gateways);
       } finally {
         producers.stop();
       }
-      Run run = recorder.finish(recipe, batchRows, windowMicros);
+      Run run = recorder.finish(recipe, batchRows, windowMicros.get());
       return new Result(
           run, asking.refusalsSeen(), sending.refusalsSeen(), busy, alone, metrics, repeated);
     }
   }
 
-  private static Cpu cpu(Recorder recorder, Duration period, @Nullable NodeWatch nodes) {
+  /// Waits for the window's end, which the stop file brings forward.
+  private void sitOut(Recorder recorder, AtomicLong endMicros) {
+    while (recorder.micros() < endMicros.get()) {
+      recorder.sleepUntil(Math.min(endMicros.get(), recorder.micros() + STOP_POLL_MICROS));
+      if (stopFile != null && Files.exists(stopFile)) {
+        endMicros.accumulateAndGet(recorder.micros(), Math::min);
+      }
+    }
+  }
+
+  private static Cpu cpu(Recorder recorder, @Nullable NodeWatch nodes, Runnable period) {
     double before = NodeWatch.cpuSeconds(nodes);
     long start = recorder.micros();
     var threads = new ThreadWatch(nodes == null ? Map.of() : nodes.rolesByPid());
-    recorder.sleepUntil(start + period.toNanos() / 1_000);
+    period.run();
     double cores = (NodeWatch.cpuSeconds(nodes) - before) * 1e6 / (recorder.micros() - start);
     return new Cpu(cores, threads.cores());
   }

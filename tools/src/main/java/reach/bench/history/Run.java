@@ -2,6 +2,7 @@ package reach.bench.history;
 
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
 import reach.generate.Recipe;
 
 /// One machine's record of one load or one spell of planning.
@@ -13,6 +14,7 @@ import reach.generate.Recipe;
 /// @param warmUpMicros how long planners asked before the window
 /// @param windowMicros how long it measured for
 /// @param broken the promises that were seen to break as answers came in
+/// @param timeline null for a load, and from releases that kept none
 public record Run(
     Recipe recipe,
     int batchRows,
@@ -23,14 +25,16 @@ public record Run(
     long windowMicros,
     List<Batch> batches,
     List<Exchange> exchanges,
-    List<String> broken) {
+    List<String> broken,
+    @Nullable Timeline timeline) {
 
   public static Run ofLoad(Recipe recipe, int batchRows, long pairs, long snapshot) {
-    return new Run(recipe, batchRows, true, pairs, snapshot, 0, 0, List.of(), List.of(), List.of());
+    return new Run(
+        recipe, batchRows, true, pairs, snapshot, 0, 0, List.of(), List.of(), List.of(), null);
   }
 
   public static Run begun(Recipe recipe, int batchRows) {
-    return new Run(recipe, batchRows, false, 0, 0, 0, 0, List.of(), List.of(), List.of());
+    return new Run(recipe, batchRows, false, 0, 0, 0, 0, List.of(), List.of(), List.of(), null);
   }
 
   /// The questions that were waiting at any time after the warm-up. Counting only those that began
@@ -57,7 +61,8 @@ public record Run(
             .filter(exchange -> exchange.startMicros() < 0)
             .map(exchange -> exchange.later(warmUpMicros))
             .toList(),
-        List.of());
+        List.of(),
+        null);
   }
 
   /// The answers that arrived inside the window.

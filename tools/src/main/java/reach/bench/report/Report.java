@@ -59,7 +59,7 @@ public final class Report {
             .formatted(
                 traffic.planners(),
                 traffic.mix(),
-                traffic.window().toSeconds(),
+                run.windowMicros() / 1_000_000,
                 traffic.warmUp().toSeconds(),
                 result.planRefusals(),
                 result.batchRefusals()));

@@ -43,7 +43,7 @@ class JudgeTest {
     IntStream.range(0, 4)
         .forEach(batch -> data.feed(Order.SCATTERED, BATCH_ROWS).batch(batch, sink));
     List<Batch> batches = IntStream.range(0, 8).mapToObj(n -> new Batch(n, 1, 9, 0, 0)).toList();
-    var run = new Run(RECIPE, BATCH_ROWS, true, 0, 9, 0, 0, batches, List.of(), List.of());
+    var run = new Run(RECIPE, BATCH_ROWS, true, 0, 9, 0, 0, batches, List.of(), List.of(), null);
     judge = new Judge(new History(List.of(run)));
   }
 
@@ -130,7 +130,8 @@ class JudgeTest {
         new Exchange(
             Mix.PRICED, question.number(), question.kind(), 0, 0, Exchange.Answer.of(plan, data));
     var run =
-        new Run(RECIPE, BATCH_ROWS, true, 0, 1, 0, 0, List.of(), List.of(exchange), List.of());
+        new Run(
+            RECIPE, BATCH_ROWS, true, 0, 1, 0, 0, List.of(), List.of(exchange), List.of(), null);
     assertThat(new Judge(new History(List.of(run))).judge(exchange).broken())
         .anyMatch(promise -> promise.contains("cost is 1.0E9"))
         .anyMatch(promise -> promise.contains("the picks reach"));

@@ -34,7 +34,8 @@ class HistoryTest {
               new Exchange(Mix.CLASSIC, 0, QueryClass.LIST, -50, 20, ANSWER),
               new Exchange(Mix.CLASSIC, 1, QueryClass.ALL, -30, 40, ANSWER),
               new Exchange(Mix.CLASSIC, 2, QueryClass.ALL, 900, 5000, null)),
-          List.of("a finding"));
+          List.of("a finding"),
+          null);
 
   @TempDir Path folder;
 
@@ -57,7 +58,18 @@ class HistoryTest {
   @Test
   void warmUpHoldsWhatBeganInItHoweverLateItEnded() {
     Run early =
-        new Run(RUN.recipe(), 50, true, 0, 7, 55, 1000, RUN.batches(), RUN.exchanges(), List.of())
+        new Run(
+                RUN.recipe(),
+                50,
+                true,
+                0,
+                7,
+                55,
+                1000,
+                RUN.batches(),
+                RUN.exchanges(),
+                List.of(),
+                null)
             .warmUp();
     assertThat(early.measured()).map(Exchange::question).containsExactly(0L, 1L);
     assertThat(early.plansInWindow()).isEqualTo(1);
