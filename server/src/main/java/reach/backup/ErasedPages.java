@@ -38,7 +38,7 @@ final class ErasedPages {
   }
 
   static Page ask(Host host, List<Member> replicas, Request request) {
-    Deadline deadline = host.scheduler().after(Timing.LONG_TIMEOUT);
+    Deadline deadline = host.scheduler().afterStall(Timing.LONG_TIMEOUT);
     var call = new Hedger.Call(METHOD, Versioned.write(request), Timing.MAX_HEDGE_DELAY, deadline);
     return Versioned.read(host.hedger().callOne(replicas, call), Page.class);
   }

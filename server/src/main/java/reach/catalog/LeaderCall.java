@@ -12,6 +12,7 @@ import reach.base.Refusal;
 import reach.catalog.CatalogProtocol.CommitReply;
 import reach.cluster.Address;
 import reach.cluster.Member;
+import reach.rpc.StallClock;
 import reach.runtime.Hedger;
 import reach.runtime.Hedger.Reply;
 import reach.runtime.Hedger.Verdict;
@@ -99,7 +100,7 @@ final class LeaderCall {
     }
     relayGap = Collections.min(List.of(relayGap.multipliedBy(2), Timing.ATTEMPT_TIMEOUT));
     nextRelay = relayTime();
-    Deadline deadline = call.deadline().atMost(Timing.ATTEMPT_TIMEOUT);
+    Deadline deadline = StallClock.within(call.deadline(), Timing.ATTEMPT_TIMEOUT);
     relay = hedger.transport().call(follower, CatalogProtocol.RELAY, call.request(), deadline);
     var _ =
         relay.thenAccept(

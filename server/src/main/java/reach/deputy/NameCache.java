@@ -62,7 +62,7 @@ final class NameCache {
 
   private List<byte[]> fetch(long from) {
     if (cached(from).isEmpty()) {
-      keep(from, catalog.readNames(from, scheduler.after(Timing.LONG_TIMEOUT)));
+      keep(from, catalog.readNames(from, scheduler.afterStall(Timing.LONG_TIMEOUT)));
     }
     return cached(from);
   }

@@ -43,7 +43,7 @@ public final class PageRelay {
     BlockPage page = null;
     for (long after : starts.stream().sorted().distinct().toList()) {
       if (page == null || (after >= page.last() && page.last() < page.newest())) {
-        page = manifest.pageFromLeader(after, scheduler.after(Timing.QUICK_TIMEOUT));
+        page = manifest.pageFromLeader(after, scheduler.afterStall(Timing.QUICK_TIMEOUT));
       }
       pages.put(after, page.from(after));
     }

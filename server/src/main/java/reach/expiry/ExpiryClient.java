@@ -160,7 +160,7 @@ public final class ExpiryClient {
 
   /// Only this changes what is known, one call at a time, so that never goes back.
   private Expiry readNow() {
-    Expiry fresh = manifest.expiry(known, scheduler.after(Timing.ATTEMPT_TIMEOUT));
+    Expiry fresh = manifest.expiry(known, scheduler.afterStall(Timing.ATTEMPT_TIMEOUT));
     known = fresh;
     readNanos = scheduler.clock().nanos();
     return fresh;

@@ -80,7 +80,9 @@ final class BlockAuditor {
     Audit.Request inventory = files.inventory(host.name());
     byte[] reply =
         manifest.askLeader(
-            Audit.METHOD, Versioned.write(inventory), host.scheduler().after(Timing.LONG_TIMEOUT));
+            Audit.METHOD,
+            Versioned.write(inventory),
+            host.scheduler().afterStall(Timing.LONG_TIMEOUT));
     Audit audit = Versioned.read(reply, Audit.class);
     for (BlockId garbage : audit.garbage()) {
       files.delete(garbage);
@@ -149,7 +151,8 @@ final class BlockAuditor {
   private void copy(Block block) throws IOException {
     int groups = host.config().sharding().groups();
     var all = new SliceRead(List.of(block), 0, groups);
-    BlockParts parts = fetcher.read(all, host.scheduler().after(Timing.LONG_TIMEOUT)).getFirst();
+    BlockParts parts =
+        fetcher.read(all, host.scheduler().afterStall(Timing.LONG_TIMEOUT)).getFirst();
     byte[] bytes = BlockFormat.encode(block.id(), parts);
     check(BlockFormat.header(bytes, groups).checksum() == block.checksum(), "a copy differs");
     files.repair(bytes);

@@ -26,6 +26,7 @@ import reach.manifest.Command;
 import reach.manifest.Layout;
 import reach.manifest.Outcome;
 import reach.manifest.client.ManifestClient;
+import reach.rpc.StallClock;
 import reach.runtime.Hedger;
 import reach.runtime.Host;
 import reach.runtime.Retry;
@@ -115,14 +116,13 @@ final class BlockCommitter {
   }
 
   private List<String> store(byte[] block, Deadline deadline) {
-    Duration whole = deadline.remaining();
     try {
       return Retry.until(
           host.scheduler(),
           deadline,
           Retry.LATER,
           Reason.UNAVAILABLE::equals,
-          () -> storeOnce(block, whole.minus(deadline.remaining()), deadline));
+          () -> storeOnce(block, deadline));
     } catch (Refusal refusal) {
       throw new Refusal(
           refusal.reason() == Reason.OVERLOADED ? Reason.OVERLOADED : Reason.UNAVAILABLE,
@@ -131,9 +131,7 @@ final class BlockCommitter {
     }
   }
 
-  /// @param spent on earlier attempts. This one gets as much more, or a link that is slow but works
-  ///   would carry the block's beginning over and over.
-  private List<String> storeOnce(byte[] block, Duration spent, Deadline deadline) {
+  private List<String> storeOnce(byte[] block, Deadline deadline) {
     Layout layout = manifest.currentLayout(deadline);
     Quorum quorum = layout.quorum(Role.LOG);
     Duration delay = LogNode.hedgeDelay(block.length);
@@ -141,7 +139,7 @@ final class BlockCommitter {
     // leave the log nodes with nothing but wasted work.
     long queueing = block.length / CONGESTED_BYTES_PER_MILLI;
     Duration maxDelay = Timing.MAX_HEDGE_DELAY.plusMillis(queueing);
-    Deadline attempt = deadline.atMost(Timing.ATTEMPT_TIMEOUT.plusMillis(3 * queueing).plus(spent));
+    Deadline attempt = StallClock.within(deadline, Timing.ATTEMPT_TIMEOUT.plusMillis(3 * queueing));
     var call = new Hedger.Call(LogNode.PUT, block, delay, maxDelay, attempt);
     List<Member> holders = host.hedger().callQuorum(candidates(layout, block.length), quorum, call);
     invariant(quorum.isMetBy(holders), "a block has too few copies to commit");

@@ -2,6 +2,7 @@ package reach.log;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import reach.base.Deadline;
 import reach.manifest.Block;
@@ -17,8 +18,10 @@ record BlockFetcher(Host host, ManifestClient manifest) {
   List<BlockParts> read(SliceRead read, Deadline deadline) {
     var holders = new ArrayList<>(manifest.layout().named(read.blocks().getFirst().holders()));
     holders.remove(host.config().self());
-    // Different readers favour different holders.
+    // Different readers favour different holders, but a block need not enter a domain twice.
     Collections.rotate(holders, host.name().hashCode() & 0xFFFF);
+    String domain = host.config().self().domain();
+    holders.sort(Comparator.comparing(holder -> !holder.domain().equals(domain)));
     long bytes = read.blocks().stream().mapToLong(Block::bytes).sum();
     int groups = host.config().sharding().groups();
     var hedgeDelay = LogNode.hedgeDelay(bytes * (read.end() - read.first()) / groups);

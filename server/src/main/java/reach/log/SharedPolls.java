@@ -2,6 +2,7 @@ package reach.log;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,12 +19,21 @@ import reach.runtime.Timing;
 /// slices also asks for those of the others that have got as far, and each finds its reply here
 /// when it is ready. So none waits for another to apply, and none has more than one reply kept.
 final class SharedPolls {
+  /// A poll ends by itself. This is what its largest reply takes at 100 kbit/s.
+  private static final Duration LONGEST_POLL = Duration.ofMinutes(12);
+
   /// One group's part in a poll.
   ///
   /// @param reply empty if the log node left the group out
-  /// @param expires after any poll has ended
+  /// @param expires from the end of the poll, which on a slow link may take any time
   private record Share(
-      long after, CompletableFuture<Optional<SliceReply>> reply, Deadline expires) {}
+      long after,
+      CompletableFuture<Optional<SliceReply>> reply,
+      CompletableFuture<Deadline> expires) {
+    boolean isStale() {
+      return expires.isDone() && expires.resultNow().passed();
+    }
+  }
 
   /// What the groups of one poll have in common.
   record Position(int band, long after) {}
@@ -51,7 +61,7 @@ final class SharedPolls {
     boolean begins = false;
     synchronized (this) {
       own = byGroup.get(group);
-      if (own == null || own.after != position.after || own.expires.passed()) {
+      if (own == null || own.after != position.after || own.isStale()) {
         begins = !gathering.containsKey(position);
         own = join(group, position);
       }
@@ -61,7 +71,7 @@ final class SharedPolls {
         run(gather(position, rested, others), poll);
       }
       return scheduler
-          .get(own.reply, own.expires, "the log")
+          .get(own.reply, scheduler.after(LONGEST_POLL), "the log")
           .orElseGet(() -> poll.apply(List.of(group)).getFirst());
     } finally {
       synchronized (this) {
@@ -76,7 +86,7 @@ final class SharedPolls {
       scheduler.pause(rested.remaining());
     }
     synchronized (this) {
-      byGroup.values().removeIf(share -> share.expires.passed());
+      byGroup.values().removeIf(Share::isStale);
       for (int other : others.get()) {
         if (!byGroup.containsKey(other)) {
           Share _ = join(other, position);
@@ -87,8 +97,9 @@ final class SharedPolls {
   }
 
   private Share join(int group, Position position) {
-    var share =
-        new Share(position.after, new CompletableFuture<>(), scheduler.after(Timing.LONG_TIMEOUT));
+    var reply = new CompletableFuture<Optional<SliceReply>>();
+    var expires = reply.handle((_, _) -> scheduler.after(Timing.LONG_TIMEOUT));
+    var share = new Share(position.after, reply, expires);
     byGroup.put(group, share);
     gathering.computeIfAbsent(position, _ -> new LinkedHashMap<>()).put(group, share);
     return share;

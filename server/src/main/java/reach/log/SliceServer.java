@@ -158,7 +158,7 @@ final class SliceServer {
         toFetch.computeIfAbsent(sameHolders, _ -> new ArrayList<>()).add(block);
       }
     }
-    Deadline deadline = host.scheduler().after(FETCH_TIMEOUT);
+    Deadline deadline = host.scheduler().afterStall(FETCH_TIMEOUT);
     toFetch.values().forEach(some -> fetchThreads.execute(() -> fetch(some, band, deadline)));
     return slices;
   }

@@ -130,6 +130,6 @@ final class TailCache {
   }
 
   private BlockPage fetch(long after) {
-    return manifest.page(after, scheduler.after(Timing.QUICK_TIMEOUT));
+    return manifest.page(after, scheduler.afterStall(Timing.QUICK_TIMEOUT));
   }
 }

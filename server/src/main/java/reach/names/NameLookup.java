@@ -47,7 +47,7 @@ public final class NameLookup {
     var ids = new TreeMap<Integer, String>();
     for (List<Integer> some :
         segments.stream().gather(Gatherers.windowFixed(SEGMENTS_PER_CALL)).toList()) {
-      Deadline deadline = host.scheduler().after(Timing.LONG_TIMEOUT);
+      Deadline deadline = host.scheduler().afterStall(Timing.LONG_TIMEOUT);
       byte[] request = Versioned.write(new Request(some));
       var call = new Hedger.Call(METHOD, request, Timing.MAX_HEDGE_DELAY, deadline);
       Reply reply = Versioned.read(host.hedger().callOne(gateways, call), Reply.class);

@@ -75,7 +75,8 @@ public final class NameSieve {
   }
 
   private void passOn(NameList fresh, LongOpenHashSet hashes) {
-    long length = append.applyAsLong(NameEntry.encode(fresh), scheduler.after(Timing.LONG_TIMEOUT));
+    long length =
+        append.applyAsLong(NameEntry.encode(fresh), scheduler.afterStall(Timing.LONG_TIMEOUT));
     logLength = Math.max(logLength, length);
     young.addAll(hashes);
     fresh.clear();

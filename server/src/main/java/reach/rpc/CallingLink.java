@@ -17,8 +17,10 @@ import reach.rpc.Frame.Kind;
 
 /// The end of a connection that sends requests. Calls made while it connects wait in its outbox.
 final class CallingLink extends Link {
+  private record Call(CompletableFuture<byte[]> reply, Transfer transfer) {}
+
   private final Address peer;
-  private final Map<Long, CompletableFuture<byte[]>> calls = new HashMap<>();
+  private final Map<Long, Call> calls = new HashMap<>();
   private long lastCall;
   private volatile @Nullable String closedBecause;
 
@@ -62,7 +64,7 @@ final class CallingLink extends Link {
         new Frame(Kind.REQUEST, call, request.length, timeoutMs, method, caller), request)) {
       reply.completeExceptionally(noRoom(request.length));
     } else {
-      calls.put(call, reply);
+      calls.put(call, new Call(reply, Transfer.of(deadline)));
       Timers.whenDone(
           reply,
           (_, failure) -> {
@@ -87,19 +89,27 @@ final class CallingLink extends Link {
     shared.incoming().giveBack(message.length);
     require(first.kind() != Kind.REQUEST, "a request came from the serving end");
     Refusal refusal = first.kind() == Kind.REFUSAL ? Refusals.decode(message) : null;
-    CompletableFuture<byte[]> reply = calls.remove(first.call());
-    if (reply != null && refusal != null) {
-      reply.completeExceptionally(refusal);
-    } else if (reply != null) {
-      reply.complete(message);
+    Call call = calls.remove(first.call());
+    if (call != null && refusal != null) {
+      call.reply.completeExceptionally(refusal);
+    } else if (call != null) {
+      call.reply.complete(message);
+    }
+  }
+
+  @Override
+  void onMoved(long call, int leftBytes) {
+    Call open = calls.get(call);
+    if (open != null) {
+      open.transfer.moved(System.nanoTime(), leftBytes);
     }
   }
 
   @Override
   void onNoRoom(long call, Refusal refusal) {
-    CompletableFuture<byte[]> reply = calls.get(call);
-    if (reply != null) {
-      reply.completeExceptionally(refusal);
+    Call open = calls.get(call);
+    if (open != null) {
+      open.reply.completeExceptionally(refusal);
     }
   }
 
@@ -112,9 +122,9 @@ final class CallingLink extends Link {
   @Override
   void onClosed(String cause) {
     closedBecause = cause;
-    List<CompletableFuture<byte[]>> open = List.copyOf(calls.values());
+    List<Call> open = List.copyOf(calls.values());
     calls.clear();
-    open.forEach(reply -> reply.completeExceptionally(unreachable(cause)));
+    open.forEach(call -> call.reply.completeExceptionally(unreachable(cause)));
   }
 
   @Override

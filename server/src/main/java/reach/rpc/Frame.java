@@ -49,6 +49,7 @@ record Frame(
     MORE,
     /// The call is over: drop what has arrived of it, and do not answer.
     CANCEL,
+    /// Its number comes back in an ALIVE, once all that was sent before it has been read.
     PROBE,
     ALIVE
   }

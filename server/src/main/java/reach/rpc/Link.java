@@ -6,6 +6,7 @@ import static reach.base.Checks.require;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
@@ -54,7 +55,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   Link(EventLoop loop, Shared shared) {
     this.loop = loop;
     this.shared = shared;
-    outbox = new Outbox(shared.outgoing());
+    outbox = new Outbox(shared.outgoing(), this::onMoved);
   }
 
   /// Takes a whole message, and later gives its bytes back to the incoming budget.
@@ -62,6 +63,9 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
 
   /// A message was dropped because the node has no room for it.
   abstract void onNoRoom(long call, Refusal refusal);
+
+  /// The link has carried a piece, while this much of a call's long message has yet to cross it.
+  void onMoved(long call, int leftBytes) {}
 
   abstract void onCancel(long call);
 
@@ -158,8 +162,12 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
       case REQUEST, REPLY, REFUSAL -> begin(frame, in);
       case MORE -> extend(frame.call(), in);
       case CANCEL -> onCancel(frame.call());
-      case PROBE -> signal(Frame.signal(Kind.ALIVE, 0));
-      case ALIVE -> {}
+      case PROBE -> signal(Frame.signal(Kind.ALIVE, frame.call()));
+      case ALIVE -> {
+        if (outbox.answered(frame.call())) {
+          flushSoon();
+        }
+      }
     }
   }
 
@@ -243,6 +251,10 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
     require(length <= bytes.remaining(), "a message is longer than it declared");
     in.readBytes(bytes.array(), bytes.position(), length);
     bytes.position(bytes.position() + length);
+    if (length < bytes.capacity()) {
+      // Long messages take turns, so a piece of one brings the others nearer too.
+      arriving.forEach((each, its) -> onMoved(each, its.bytes().remaining()));
+    }
     if (!bytes.hasRemaining()) {
       arriving.remove(call);
       onMessage(partial.first(), bytes.array());
@@ -267,6 +279,13 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
+  /// Or the kernel would go on sending what the closed socket holds, beside the next connection.
+  private void discardUnsent() {
+    if (channel != null && channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
+  }
+
   /// A link that expects something and has heard nothing for a whole tick is probed, and closed if
   /// nothing comes back. Any other is left alone, because a probe costs as much as a call.
   private void tick() {
@@ -275,9 +294,10 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
     } else if (greeted && !unanswered && !hasCalls() && outbox.isEmpty() && arriving.isEmpty()) {
       silentTicks = 0;
     } else if (++silentTicks > SILENT_TICKS) {
+      discardUnsent();
       close("it was silent for " + SILENT_TICKS * shared.tickMillis() + " ms");
-    } else if (silentTicks > 1) {
-      signal(Frame.signal(Kind.PROBE, 0));
+    } else if (silentTicks > 1 || outbox.waitsForWindow()) {
+      signal(outbox.probe(System.nanoTime()));
     }
   }
 }

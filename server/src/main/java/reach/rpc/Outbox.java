@@ -5,10 +5,20 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 
-/// The messages waiting for one link. Those of one frame go first, and long ones take turns a frame
-/// at a time. Bytes leave the heap only as the socket takes them.
+/// The messages waiting for one link. Those of one piece go first. Long ones take turns a piece at
+/// a time, as far as the [Window] allows. Bytes leave the heap only as the socket takes them.
 final class Outbox {
+  /// Is told how much of a call's long message is still to be sent.
+  @FunctionalInterface
+  interface Listener {
+    void moved(long call, int leftBytes);
+  }
+
+  private static final byte[] NOTHING = {};
+
   private final Budget budget;
+  private final Listener listener;
+  private final Window window = new Window(System.nanoTime());
   private final ArrayDeque<Message> small = new ArrayDeque<>();
   private final ArrayDeque<Message> bulk = new ArrayDeque<>();
 
@@ -21,10 +31,15 @@ final class Outbox {
       this.first = first;
       this.bytes = bytes;
     }
+
+    int left() {
+      return bytes.length - sent;
+    }
   }
 
-  Outbox(Budget budget) {
+  Outbox(Budget budget, Listener listener) {
     this.budget = budget;
+    this.listener = listener;
   }
 
   /// Queues a message, unless the node already holds too many bytes.
@@ -32,7 +47,7 @@ final class Outbox {
     if (!budget.take(bytes.length)) {
       return false;
     }
-    (bytes.length <= Frame.CHUNK_BYTES ? small : bulk).add(new Message(first, bytes));
+    (bytes.length <= window.pieceBytes() ? small : bulk).add(new Message(first, bytes));
     return true;
   }
 
@@ -51,24 +66,59 @@ final class Outbox {
     return false;
   }
 
-  /// Writes frames until the channel's buffer is full, without flushing.
-  @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches the pipeline's handler.
+  /// Writes frames until the channel's buffer or the window is full, without flushing.
   void writeTo(Channel channel) {
-    while (channel.isWritable() && !isEmpty()) {
-      Message message = small.isEmpty() ? bulk.remove() : small.remove();
-      int offset = message.sent;
-      int length = Math.min(Frame.CHUNK_BYTES, message.bytes.length - offset);
-      message.sent += length;
-      if (message.sent < message.bytes.length) {
-        bulk.add(message);
+    long now = System.nanoTime();
+    window.age(now);
+    while (channel.isWritable()) {
+      // The first probe goes ahead of any long message, and so measures the empty link.
+      if (window.isProbeDue() || (!bulk.isEmpty() && !window.wasProbed())) {
+        write(channel, probe(now), NOTHING, 0, 0);
+      } else if (!small.isEmpty()) {
+        writePiece(channel, small.remove(), Frame.CHUNK_BYTES);
+      } else if (!bulk.isEmpty() && window.isOpen()) {
+        Message message = bulk.remove();
+        writePiece(channel, message, window.pieceBytes());
+        listener.moved(message.first.call(), message.left());
       } else {
-        budget.giveBack(message.bytes.length);
+        return;
       }
-      Frame frame =
-          offset == 0 ? message.first : Frame.signal(Frame.Kind.MORE, message.first.call());
-      channel.write(
-          frame.write(channel.alloc(), message.bytes, offset, length), channel.voidPromise());
     }
+  }
+
+  private void writePiece(Channel channel, Message message, int mostBytes) {
+    int offset = message.sent;
+    int length = Math.min(mostBytes, message.left());
+    message.sent += length;
+    window.sent(length);
+    if (message.left() > 0) {
+      bulk.add(message);
+    } else {
+      budget.giveBack(message.bytes.length);
+    }
+    Frame frame = offset == 0 ? message.first : Frame.signal(Frame.Kind.MORE, message.first.call());
+    write(channel, frame, message.bytes, offset, length);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches the pipeline's handler.
+  private static void write(Channel channel, Frame frame, byte[] bytes, int offset, int length) {
+    channel.write(frame.write(channel.alloc(), bytes, offset, length), channel.voidPromise());
+  }
+
+  /// A probe, which must be sent next.
+  Frame probe(long now) {
+    return Frame.signal(Frame.Kind.PROBE, window.probe(now));
+  }
+
+  /// Takes the answer to a probe, and says whether a message waits for the window.
+  boolean answered(long probe) {
+    window.answered(probe, System.nanoTime());
+    bulk.forEach(message -> listener.moved(message.first.call(), message.left()));
+    return !bulk.isEmpty();
+  }
+
+  boolean waitsForWindow() {
+    return !bulk.isEmpty() && !window.isOpen();
   }
 
   boolean isEmpty() {

@@ -34,7 +34,13 @@ public final class Timers {
     Future<?> timer =
         after(
             deadline.remaining().toNanos(),
-            () -> call.completeExceptionally(new Refusal(Reason.UNAVAILABLE, detail.get())));
+            () -> {
+              if (deadline.passed()) {
+                call.completeExceptionally(new Refusal(Reason.UNAVAILABLE, detail.get()));
+              } else {
+                expire(call, deadline, detail);
+              }
+            });
     whenDone(call, (_, _) -> timer.cancel(false));
   }
 

@@ -16,6 +16,7 @@ public interface Transport {
   /// Sends a request without blocking. The future completes by the deadline. It fails only with a
   /// [reach.base.Refusal]: the handler's own, or `UNAVAILABLE` for a timeout or a lost connection.
   /// Cancelling it drops the reply. Its callbacks may run on an I/O thread, so they must not block.
+  /// The progress of long messages is reported to the deadline's [Transfer].
   CompletableFuture<byte[]> call(Address to, String method, byte[] request, Deadline deadline);
 
   default CompletableFuture<byte[]> ping(Address to, Deadline deadline) {

@@ -2,8 +2,10 @@ package reach.runtime;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -19,6 +21,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Address;
 import reach.rpc.Refusals;
+import reach.rpc.Transfer;
 import reach.runtime.Hedger.Reply;
 
 /// One request on its way to enough replies. It asks another node when too few attempts are open,
@@ -27,10 +30,21 @@ import reach.runtime.Hedger.Reply;
 /// A *round* asks each node at most once. When nobody is left, the call rests and begins another.
 /// Otherwise a moment's trouble, such as an election, would leave all hope on a paused node.
 ///
+/// An attempt whose bytes are crossing a link may be slow for its own node's sake, or for that of a
+/// link which a hedge would share. So it is hedged only to a node whose link is not known to be
+/// slow. If both turn out slow, the one that would end later is dropped.
+///
 /// Events come from timers and from the transport's threads. They run one at a time, on whichever
 /// thread brought the first, so the state needs no lock and no thread waits.
 final class HedgedCall<T> {
-  record Attempt(Peer peer, long startedAt, CompletableFuture<byte[]> reply) {}
+  record Attempt(Peer peer, long startedAt, CompletableFuture<byte[]> reply, Transfer transfer) {
+    boolean isOnSlowLink() {
+      return transfer.movingNanos() >= SLOW_CROSSING_NANOS;
+    }
+  }
+
+  /// A message that has been crossing for this long shows a slow link, and its pace.
+  private static final long SLOW_CROSSING_NANOS = Duration.ofMillis(400).toNanos();
 
   private final Hedger hedger;
   private final HedgePolicy policy;
@@ -116,10 +130,14 @@ final class HedgedCall<T> {
     } else if (deadline.passed()) {
       throw timeout();
     } else {
+      dropSlowerCopies();
       long wait;
       do {
         wait = askIfDue();
       } while (wait <= 0);
+      if (open.size() > 1) {
+        wait = Math.min(wait, SLOW_CROSSING_NANOS);
+      }
       Duration next = Duration.ofNanos(Math.min(wait, deadline.remaining().toNanos()));
       timer = hedger.scheduler().schedule(next, () -> handle(this::advance));
     }
@@ -144,12 +162,54 @@ final class HedgedCall<T> {
       pausedUntil = now + policy.pauseNanos(rounds++, progress.ageNanos());
       return pausedUntil - now;
     }
+    List<Attempt> moving = moving();
+    if (!moving.isEmpty() && sufficeWith(moving)) {
+      free = free.stream().filter(peer -> !peer.liveness.hasSlowLink()).toList();
+    }
     Peer next = free.isEmpty() ? null : policy.choose(free, progress);
     if (next == null) {
       return policy.pauseNanos(0, progress.ageNanos());
     }
     ask(next);
     return 0;
+  }
+
+  private List<Attempt> moving() {
+    if (open.isEmpty()) {
+      return List.of();
+    }
+    long now = now();
+    return open.stream().filter(attempt -> attempt.transfer().isMoving(now)).toList();
+  }
+
+  private boolean sufficeWith(List<Attempt> some) {
+    return policy.suffice(
+        Stream.concat(answered.stream(), some.stream().map(Attempt::peer)).toList());
+  }
+
+  /// Ends the attempts on slow links that the others there make needless, the furthest from its end
+  /// first. Their nodes may be asked again if those others stall.
+  private void dropSlowerCopies() {
+    if (open.size() < 2) {
+      return;
+    }
+    // Read once, since it changes during a sort.
+    var nanosLeft = new LinkedHashMap<Attempt, Double>();
+    moving().reversed().stream()
+        .filter(Attempt::isOnSlowLink)
+        .forEach(attempt -> nanosLeft.put(attempt, attempt.transfer().nanosLeft()));
+    var slow = new ArrayList<>(nanosLeft.keySet());
+    slow.sort(Comparator.comparingDouble(attempt -> -nanosLeft.getOrDefault(attempt, 0.0)));
+    for (Attempt attempt : List.copyOf(slow)) {
+      attempt.peer().liveness.linkWasSlow();
+      if (sufficeWith(slow.stream().filter(other -> !other.equals(attempt)).toList())) {
+        slow.remove(attempt);
+        open.remove(attempt);
+        taken.remove(attempt.peer());
+        askedAt.remove(attempt.peer());
+        attempt.reply().cancel(false);
+      }
+    }
   }
 
   private boolean tooFewAreLeft() {
@@ -166,11 +226,9 @@ final class HedgedCall<T> {
     askedAt.put(peer, lastAskedAt);
     taken.add(peer);
     askAgain.remove(peer);
-    var reply =
-        hedger
-            .transport()
-            .call(peer.address, method, policy.request(request), policy.attemptDeadline(deadline));
-    var attempt = new Attempt(peer, lastAskedAt, reply);
+    Deadline watched = Transfer.watched(policy.attemptDeadline(deadline));
+    var reply = hedger.transport().call(peer.address, method, policy.request(request), watched);
+    var attempt = new Attempt(peer, lastAskedAt, reply, Transfer.of(watched));
     peer.callStarted(lastAskedAt);
     open.add(attempt);
     var _ = reply.whenComplete((_, failure) -> handle(() -> ended(attempt, failure)));
@@ -178,7 +236,10 @@ final class HedgedCall<T> {
 
   private void ended(Attempt attempt, @Nullable Throwable failure) {
     attempt.peer().callEnded(attempt.startedAt());
-    if (result.isDone()) {
+    if (attempt.isOnSlowLink()) {
+      attempt.peer().liveness.linkWasSlow();
+    }
+    if (result.isDone() || !open.contains(attempt)) {
       return;
     }
     if (failure == null) {

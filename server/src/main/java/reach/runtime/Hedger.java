@@ -119,17 +119,22 @@ public final class Hedger {
   }
 
   /// Polls the first healthy server, and others if the reply is overdue. It ends like
-  /// [#callReplica], a few seconds after [LongPoll#HOLD] at the latest.
+  /// [#callReplica], a few seconds after [LongPoll#HOLD] unless a reply is on its way.
   ///
   /// @param servers in order of preference, and read again before each attempt; it must not block
   public CompletableFuture<byte[]> poll(Supplier<List<Address>> servers, LongPoll poll) {
+    return poll(servers, poll, scheduler.afterStall(LongPoll.TIMEOUT));
+  }
+
+  private CompletableFuture<byte[]> poll(
+      Supplier<List<Address>> servers, LongPoll poll, Deadline deadline) {
     var call =
         new HedgedCall<>(
             this,
             new LongPollPolicy(health, servers, poll),
             poll.method(),
             new byte[0],
-            scheduler.after(LongPoll.TIMEOUT),
+            deadline,
             all -> all.getFirst().bytes());
     CompletableFuture<byte[]> reply = call.start();
     CompletableFuture<Void> due = poll.newest().above(poll.after());
@@ -141,8 +146,8 @@ public final class Hedger {
   /// Waits for a [#poll], and rethrows its refusal.
   public byte[] awaitPoll(List<Member> servers, LongPoll poll) {
     List<Address> addresses = servers.stream().map(Member::rpc).toList();
-    CompletableFuture<byte[]> reply = poll(() -> addresses, poll);
-    return await(reply, poll.method(), scheduler.after(LongPoll.TIMEOUT));
+    Deadline deadline = scheduler.afterStall(LongPoll.TIMEOUT);
+    return await(poll(() -> addresses, poll, deadline), poll.method(), deadline);
   }
 
   /// The first reply from any candidate, as for [#callQuorum].
@@ -182,7 +187,7 @@ public final class Hedger {
   private <T> T await(CompletableFuture<T> result, String method, Deadline deadline) {
     try {
       // The call itself ends at its deadline, with a refusal that names the cause.
-      Deadline later = scheduler.after(deadline.remaining().plusSeconds(1));
+      Deadline later = Deadline.after(deadline.clock(), deadline.remaining().plusSeconds(1));
       return scheduler.get(result, later, method);
     } finally {
       result.cancel(false);

@@ -3,6 +3,7 @@ package reach.runtime;
 import java.util.List;
 import java.util.function.Function;
 import reach.base.Deadline;
+import reach.rpc.StallClock;
 
 /// For calls that only a leader can answer. It asks nodes in the order given, and follows their
 /// redirects. While an attempt is open its node may be a slow leader, which hurrying would slow
@@ -20,7 +21,7 @@ record LeaderPolicy(
 
   @Override
   public Deadline attemptDeadline(Deadline ofCall) {
-    return ofCall.atMost(Timing.ATTEMPT_TIMEOUT);
+    return StallClock.within(ofCall, Timing.ATTEMPT_TIMEOUT);
   }
 
   @Override

@@ -9,6 +9,8 @@ import reach.rpc.Transport;
 final class Liveness {
   private static final long UNANSWERED = Long.MAX_VALUE / 2;
 
+  private static final long SLOW_LINK_MEMORY_NANOS = Duration.ofSeconds(30).toNanos();
+
   /// The usual round trip of a ping, over all nodes.
   static final class RoundTrips {
     private static final long MIN_SILENCE_NANOS = Duration.ofMillis(80).toNanos();
@@ -34,6 +36,7 @@ final class Liveness {
   private long pingedAt;
   private long heardAt;
   private long lastPingNanos;
+  private long slowLinkUntil;
 
   Liveness(Address address, Transport transport, Scheduler scheduler, RoundTrips usual) {
     this.address = address;
@@ -42,6 +45,7 @@ final class Liveness {
     this.usual = usual;
     pingedAt = now() - Timing.BRIEF_TIMEOUT.toNanos();
     heardAt = pingedAt;
+    slowLinkUntil = pingedAt;
   }
 
   /// Whether the latest ping failed.
@@ -64,6 +68,15 @@ final class Liveness {
   /// Notes a reply to any call.
   synchronized void heard() {
     heardAt = now();
+  }
+
+  /// Notes that a message was long in crossing to or from the node.
+  synchronized void linkWasSlow() {
+    slowLinkUntil = now() + SLOW_LINK_MEMORY_NANOS;
+  }
+
+  synchronized boolean hasSlowLink() {
+    return slowLinkUntil - now() > 0;
   }
 
   /// For pings that decide nothing in the present call, and only spare later ones a wait.

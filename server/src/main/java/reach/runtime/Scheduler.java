@@ -8,6 +8,7 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.rpc.Refusals;
+import reach.rpc.StallClock;
 
 /// The source of time, threads and chance.
 public interface Scheduler {
@@ -32,7 +33,11 @@ public interface Scheduler {
 
   /// Blocks until the future is done or the deadline has passed, and says whether it is done.
   default boolean await(CompletableFuture<?> future, Deadline deadline) {
-    return await(future, deadline.remaining());
+    boolean done;
+    do {
+      done = await(future, deadline.remaining());
+    } while (!done && !deadline.passed());
+    return done;
   }
 
   int cores();
@@ -47,6 +52,12 @@ public interface Scheduler {
 
   default Deadline after(Duration timeout) {
     return Deadline.after(clock(), timeout);
+  }
+
+  /// A deadline for calls that may carry megabytes. It does not count the time in which their bytes
+  /// are crossing a link, so a slow link costs time, and nothing is sent twice.
+  default Deadline afterStall(Duration timeout) {
+    return StallClock.after(clock(), timeout);
   }
 
   default void pause(Duration duration) {

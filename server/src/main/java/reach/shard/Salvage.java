@@ -336,7 +336,7 @@ final class Salvage {
   }
 
   private byte[] ask(Member peer, String method, Object request, Duration timeout) {
-    Deadline deadline = host.scheduler().after(timeout);
+    Deadline deadline = host.scheduler().afterStall(timeout);
     var reply = host.transport().call(peer.rpc(), method, Versioned.write(request), deadline);
     return host.scheduler().get(reply, deadline, peer.name());
   }

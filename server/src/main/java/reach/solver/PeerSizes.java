@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -15,6 +16,8 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.rpc.Refusals;
+import reach.rpc.StallClock;
+import reach.rpc.Transfer;
 import reach.rpc.Transport;
 import reach.runtime.Timing;
 import reach.wire.WireReader;
@@ -79,26 +82,51 @@ final class PeerSizes {
     countingUntil = Deadline.after(counting ? COUNT_TRUSTED : Duration.ZERO);
   }
 
-  /// Sizes at a snapshot or a later one, if one of a few other gateways has them or soon will.
+  /// Sizes at a snapshot or a later one, if one of a few other gateways has them or soon will. One
+  /// behind a slow link is kept for last, and is then waited for, since a count sends more bytes.
   Optional<Sizes> copy(long snapshot, Deadline deadline) {
+    var slow = new TreeMap<Double, Member>();
     for (boolean soon = true; soon; deadline.check("another gateway's sizes")) {
       soon = false;
       for (Member peer : somePeers()) {
+        Deadline attempt = Transfer.watched(deadline.atMost(Timing.STEP_TIMEOUT));
         try {
-          byte[] reply = callWhileAlive(peer, snapshot);
+          byte[] reply = callWhileAlive(peer, snapshot, attempt);
           if (reply.length > 0) {
             return Optional.of(Sizes.unpack(reply));
           }
         } catch (Refusal refusal) {
           LOG.debug("{} gives no segment sizes: {}", peer.name(), refusal.detail());
           soon |= refusal.reason() == Reason.OVERLOADED;
+          if (cannotEndInTime(attempt)) {
+            slow.put(Transfer.of(attempt).nanosLeft(), peer);
+          }
         }
       }
       if (soon) {
         routes.scheduler().pause(RETRY_PAUSE);
       }
     }
-    return Optional.empty();
+    return slow.isEmpty()
+        ? Optional.empty()
+        : copySlowly(slow.firstEntry().getValue(), snapshot, deadline);
+  }
+
+  private Optional<Sizes> copySlowly(Member peer, long snapshot, Deadline deadline) {
+    try {
+      byte[] reply =
+          callWhileAlive(peer, snapshot, StallClock.within(deadline, Timing.STEP_TIMEOUT));
+      return reply.length == 0 ? Optional.empty() : Optional.of(Sizes.unpack(reply));
+    } catch (Refusal refusal) {
+      LOG.debug("{} gives no segment sizes: {}", peer.name(), refusal.detail());
+      return Optional.empty();
+    }
+  }
+
+  private static boolean cannotEndInTime(Deadline attempt) {
+    Transfer transfer = Transfer.of(attempt);
+    return transfer.movingNanos() > Timing.BRIEF_TIMEOUT.toNanos()
+        && transfer.nanosLeft() > attempt.remaining().toNanos();
   }
 
   /// As [#copy], once the first gateways have had the time to begin counting.
@@ -124,15 +152,17 @@ final class PeerSizes {
         .toList();
   }
 
-  private byte[] callWhileAlive(Member peer, long snapshot) {
+  private byte[] callWhileAlive(Member peer, long snapshot, Deadline deadline) {
     WireWriter request = new WireWriter();
     request.writeVarint(VERSION);
     request.writeLong(snapshot);
     Transport transport = routes.transport;
-    var reply =
-        transport.call(peer.rpc(), METHOD, request.toBytes(), Deadline.after(Timing.STEP_TIMEOUT));
+    var reply = transport.call(peer.rpc(), METHOD, request.toBytes(), deadline);
     try {
       while (!Refusals.endsWithin(reply, PING_PERIOD)) {
+        if (cannotEndInTime(deadline)) {
+          throw new Refusal(Reason.UNAVAILABLE, "its link is too slow");
+        }
         Deadline silent = Deadline.after(Timing.QUICK_TIMEOUT);
         Refusals.await(transport.ping(peer.rpc(), silent));
       }

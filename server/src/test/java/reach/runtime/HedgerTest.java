@@ -24,6 +24,7 @@ import reach.base.Refusal;
 import reach.cluster.Address;
 import reach.rpc.LocalNetwork;
 import reach.rpc.Refusals;
+import reach.rpc.Transfer;
 
 class HedgerTest {
   private static final List<Address> REPLICAS =
@@ -105,7 +106,13 @@ class HedgerTest {
     long now = hedger.scheduler().clock().nanos();
     Peer first = policy.candidates().getFirst();
     first.callStarted(now - waited);
-    var open = List.of(new HedgedCall.Attempt(first, now - waited, new CompletableFuture<>()));
+    var open =
+        List.of(
+            new HedgedCall.Attempt(
+                first,
+                now - waited,
+                new CompletableFuture<>(),
+                Transfer.of(Deadline.after(Duration.ZERO))));
     var progress = new HedgePolicy.Progress(open, List.of(), now, waited, waited);
     return policy.choose(policy.candidates().subList(1, 3), progress) != null;
   }

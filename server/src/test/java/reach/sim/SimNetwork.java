@@ -14,6 +14,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Address;
 import reach.rpc.Refusals;
+import reach.rpc.Transfer;
 import reach.rpc.Transport;
 import reach.runtime.Workers;
 
@@ -24,6 +25,7 @@ final class SimNetwork {
 
   private final World world;
   private final Map<String, Endpoint> endpoints = new HashMap<>();
+  private final Map<String, String> domains = new HashMap<>();
   private final Set<List<String>> cuts = new HashSet<>();
   private final Map<String, Integer> calls = new HashMap<>();
   private final Map<String, Integer> overlapping = new HashMap<>();
@@ -37,6 +39,12 @@ final class SimNetwork {
   /// By node, the bytes a second at which replies reach it.
   final Map<String, Integer> thinLinks = new HashMap<>();
 
+  /// The bytes a second that each failure domain can send to each other, or 0 for any number.
+  int bytesBetweenDomains;
+
+  /// The bytes that have taken turns on thin links.
+  long squeezedBytes;
+
   /// Nodes behind a firewall that refuses every connection to or from them.
   final Set<String> walledIn = new HashSet<>();
 
@@ -49,7 +57,7 @@ final class SimNetwork {
   /// How much later calls arrive, by their caller, their receiver and their method.
   final Map<List<String>, Duration> lateCalls = new HashMap<>();
 
-  private final Map<String, Long> busyUntilNanos = new HashMap<>();
+  private final Map<List<String>, Long> busyUntilNanos = new HashMap<>();
 
   /// Sees each request's method and bytes, and may replace the reply's.
   BiFunction<String, byte[], byte[]> forgery = (_, _) -> null;
@@ -58,7 +66,8 @@ final class SimNetwork {
     this.world = world;
   }
 
-  Transport attach(String node, SimProcess process) {
+  Transport attach(String node, String domain, SimProcess process) {
+    domains.put(node, domain);
     var endpoint = new Endpoint(node, process);
     endpoints.put(node, endpoint);
     endpoint.serve(Transport.PING, (_, _) -> new byte[0]);
@@ -96,6 +105,26 @@ final class SimNetwork {
       world.schedule(world.upToMillis(20_000), arrive);
     }
   }
+
+  /// The link that a message shares with others, or null if nothing limits it.
+  private ThinLink thinLink(String from, String to) {
+    String own = domains.get(from);
+    String other = domains.getOrDefault(to, own);
+    return bytesBetweenDomains == 0 || own.equals(other)
+        ? null
+        : new ThinLink(List.of(own, other), bytesBetweenDomains);
+  }
+
+  private record ThinLink(List<String> ends, int bytesPerSecond) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // never compared
+  private record Call(
+      String to,
+      String method,
+      byte[] request,
+      Duration timeout,
+      Transfer transfer,
+      CompletableFuture<byte[]> reply) {}
 
   private final class Endpoint implements Transport {
     private final String name;
@@ -137,16 +166,17 @@ final class SimNetwork {
       var last = lastCalls.put(method, reply);
       overlapping.merge(method, last == null || last.isDone() ? 0 : 1, Integer::sum);
       Duration timeout = deadline.remaining();
-      process.later(
-          timeout,
-          () -> {
-            if (!reply.isDone()) {
-              reply.completeExceptionally(unavailable(method + " to " + to + " timed out"));
-            }
-          });
+      var call = new Call(to.host(), method, request, timeout, Transfer.of(deadline), reply);
+      expire(call, deadline);
       if (!lostCalls.contains(List.of(name, method)) && !unresolved.contains(to.host())) {
         Runnable sending =
-            () -> send(name, to.host(), () -> deliver(to.host(), method, request, timeout, reply));
+            () ->
+                squeeze(
+                    thinLink(name, call.to),
+                    this,
+                    call,
+                    request.length,
+                    () -> send(name, call.to, () -> deliver(call)));
         Duration late = lateCalls.get(List.of(name, to.host(), method));
         if (late == null) {
           sending.run();
@@ -157,12 +187,27 @@ final class SimNetwork {
       return reply;
     }
 
-    private void deliver(
-        String to,
-        String method,
-        byte[] request,
-        Duration timeout,
-        CompletableFuture<byte[]> reply) {
+    private void expire(Call call, Deadline deadline) {
+      process.later(
+          deadline.remaining(),
+          () -> {
+            if (call.reply.isDone()) {
+              return;
+            }
+            if (deadline.passed()) {
+              call.reply.completeExceptionally(
+                  unavailable(call.method + " to " + call.to + " timed out"));
+            } else {
+              expire(call, deadline);
+            }
+          });
+    }
+
+    private void deliver(Call call) {
+      String to = call.to;
+      String method = call.method;
+      byte[] request = call.request;
+      CompletableFuture<byte[]> reply = call.reply;
       Endpoint server = endpoints.get(to);
       boolean rejected = walledIn.contains(name) != walledIn.contains(to);
       boolean stopped = server == null || !server.process.isAlive() || rejected;
@@ -183,11 +228,16 @@ final class SimNetwork {
               byte[] bytes =
                   forged != null
                       ? forged
-                      : server.handlers.get(method).handle(request, server.process.after(timeout));
-              if (thinLinks.containsKey(name)) {
-                squeeze(bytes.length, server.process, reply);
-              }
-              answer(to, () -> reply.complete(bytes));
+                      : server
+                          .handlers
+                          .get(method)
+                          .handle(request, server.process.after(call.timeout));
+              ThinLink link =
+                  thinLinks.containsKey(name)
+                      ? new ThinLink(List.of(name), thinLinks.get(name))
+                      : thinLink(to, name);
+              squeeze(
+                  link, server, call, bytes.length, () -> answer(to, () -> reply.complete(bytes)));
             } catch (Refusal | IOException failure) {
               answer(to, () -> reply.completeExceptionally(Refusals.of(failure)));
             } catch (Exception bug) {
@@ -196,14 +246,26 @@ final class SimNetwork {
           });
     }
 
-    /// Replies take turns on the link, and one that is given up is sent no further.
-    private void squeeze(int bytes, SimProcess sender, CompletableFuture<byte[]> reply) {
-      for (int left = bytes; left > 0 && !reply.isDone(); left -= BURST_BYTES) {
-        long nanos = 1_000_000_000L * Math.min(left, BURST_BYTES) / thinLinks.get(name);
-        long end = Math.max(world.nanos(), busyUntilNanos.getOrDefault(name, 0L)) + nanos;
-        busyUntilNanos.put(name, end);
-        sender.pause(Duration.ofNanos(end - world.nanos()));
+    /// Messages take turns on a thin link, and one that is given up is sent no further.
+    private void squeeze(ThinLink link, Endpoint sender, Call call, int left, Runnable arrive) {
+      if (link == null || left == 0) {
+        arrive.run();
+        return;
       }
+      if (call.reply.isDone() || isCut(name, call.to) || isCut(call.to, name)) {
+        return;
+      }
+      int burst = Math.min(left, BURST_BYTES);
+      long start = Math.max(world.nanos(), busyUntilNanos.getOrDefault(link.ends, 0L));
+      long end = start + 1_000_000_000L * burst / link.bytesPerSecond;
+      busyUntilNanos.put(link.ends, end);
+      squeezedBytes += burst;
+      sender.process.later(
+          Duration.ofNanos(end - world.nanos()),
+          () -> {
+            call.transfer.moved(process.nanos(), left - burst);
+            squeeze(link, sender, call, left - burst, arrive);
+          });
     }
 
     private void answer(String from, Runnable complete) {

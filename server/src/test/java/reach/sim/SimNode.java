@@ -120,7 +120,7 @@ final class SimNode {
     var booted = new SimProcess(world);
     process = booted;
     harmedSinceStart = false;
-    var transport = cluster.network.attach(member.name(), booted);
+    var transport = cluster.network.attach(member.name(), member.domain(), booted);
     var disk =
         cluster.bug.disk(
             volume,

@@ -22,7 +22,7 @@ class StragglerTest {
   private final SimNetwork network = new SimNetwork(world);
   private final SimProcess caller = new SimProcess(world);
   private final Hedger hedger =
-      new Hedger(network.attach("caller", caller), caller, new SimpleMeterRegistry());
+      new Hedger(network.attach("caller", "", caller), caller, new SimpleMeterRegistry());
   private final List<List<Address>> groups =
       IntStream.range(0, GROUPS)
           .mapToObj(
@@ -53,7 +53,7 @@ class StragglerTest {
     var process = new SimProcess(world);
     var address = new Address("replica" + number, number);
     network
-        .attach(address.host(), process)
+        .attach(address.host(), "", process)
         .serve(
             METHOD,
             (request, _) -> {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import reach.base.Clock;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -18,6 +19,7 @@ import reach.cluster.KnownVoters;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.rpc.Refusals;
+import reach.rpc.StallClock;
 import reach.rpc.Transport;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
@@ -61,7 +63,11 @@ record OtherVoters(NodeConfig config, KnownVoters known, Transport transport) {
   /// Gets a voter's checkpoint, and adds the names that it counts and `names` lacks.
   Optional<Checkpoint> fetch(String voter, NameLog names) throws IOException {
     byte[] file =
-        call(voter, CatalogProtocol.CHECKPOINT, new byte[0], Deadline.after(Timing.LONG_TIMEOUT));
+        call(
+            voter,
+            CatalogProtocol.CHECKPOINT,
+            new byte[0],
+            StallClock.after(Clock.SYSTEM, Timing.LONG_TIMEOUT));
     if (file.length == 0) {
       return Optional.empty();
     }
@@ -71,7 +77,10 @@ record OtherVoters(NodeConfig config, KnownVoters known, Transport transport) {
       List<byte[]> entries =
           CatalogProtocol.decodeList(
               call(
-                  voter, CatalogProtocol.COPY_NAMES, request, Deadline.after(Timing.LONG_TIMEOUT)));
+                  voter,
+                  CatalogProtocol.COPY_NAMES,
+                  request,
+                  StallClock.after(Clock.SYSTEM, Timing.LONG_TIMEOUT)));
       if (entries.isEmpty()) {
         throw new Refusal(Reason.UNAVAILABLE, voter + " no longer has name entry " + next);
       }
