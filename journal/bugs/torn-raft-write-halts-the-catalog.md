@@ -11,6 +11,6 @@ If most voters have restarted, every node must then answer, and the commit marks
 
 **Not taken.** Calling it torn outright would hide a sector that was zeroed later, under acknowledged entries.
 
-**Cost.** After such a power cut, a dead node holds up the start until it is replaced. `reach check` still reports the segment.
+**Cost.** After such a power cut, a dead node holds up the start until it is replaced. That [ended later](../restarts-with-a-node-down.md). `reach check` still reports the segment.
 
 **Test.** `VoterDiskTest.aWriteWhoseLaterPagesAloneReachedTheDiskIsNotTakenForLostEntries`.

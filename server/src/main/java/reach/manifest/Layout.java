@@ -22,6 +22,7 @@ import reach.cluster.NodeConfig;
 import reach.cluster.Quorum;
 import reach.cluster.Role;
 import reach.cluster.VoterSet;
+import reach.wire.FormatLevel;
 
 /// A [View] joined with the founders, and indexed. A member has the catalog's role just while it is
 /// in the [VoterSet]. Immutable.
@@ -172,6 +173,16 @@ public final class Layout {
     int own = domainCounts.getOrDefault(role, 0);
     int most = Math.max(own, domainCounts.getOrDefault(Role.LOG, 0));
     return new Quorum(copies(role), Math.min(own, most >= DOMAINS_TO_SPARE_ONE ? 2 : 1));
+  }
+
+  /// Whether a snapshot is always marked on three nodes before an answer shows it. Three voters
+  /// need that to restart one while another is down. Three nodes in all could then answer nothing
+  /// with one down, so they do without.
+  public boolean marksAnswersOnThreeNodes() {
+    return view.level() >= FormatLevel.THIRD
+        && voters.all().size() == 3
+        && copies(Role.LOG) == COPIES
+        && active().size() > COPIES;
   }
 
   /// Whether these nodes are in as many failure domains as a role's [#quorum] needs.

@@ -141,9 +141,6 @@ public final class VoterDisk implements Closeable {
     if (!Files.exists(dir.resolve(JOINED))) {
       return DiskState.BLANK;
     }
-    if (Files.exists(dir.resolve(TORN))) {
-      return DiskState.SUSPECT;
-    }
     // Releases before 0.6.0 left the file empty.
     String written = Files.readString(dir.resolve(JOINED), ISO_8859_1);
     return written.isEmpty() || written.equals(stamp(dir.resolve(JOINED)))

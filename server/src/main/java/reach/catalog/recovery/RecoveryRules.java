@@ -27,6 +27,8 @@ import reach.cluster.VoterSet;
 /// 6. An old disk has an old [VoterSet] too. So the poll must be of the newest set that any answer
 ///    names, and during a step these rules must hold for the voters before it and for those after.
 ///    Raft takes a step only once most of each have stored it, so such a poll cannot miss one.
+/// 7. Two of three voters cannot allow for an old disk by themselves. They go on, in a new era,
+///    only if all nodes but two [vouch][Witness#vouches] for their marks, since a mark is on three.
 ///
 /// @param voters how many are polled
 /// @param changing the one of them that joins or leaves
@@ -34,6 +36,8 @@ import reach.cluster.VoterSet;
 /// @param acceptLoss the operator's override: the newest log is enough, once every voter has shown
 ///   its own
 record RecoveryRules(int voters, Optional<String> changing, long version, boolean acceptLoss) {
+  private static final int MARK_COPIES = 3;
+
   RecoveryRules(VoterSet set, boolean acceptLoss) {
     this(set.all().size(), set.changing(), set.version(), acceptLoss);
   }
@@ -151,6 +155,9 @@ record RecoveryRules(int voters, Optional<String> changing, long version, boolea
             .map(VoterReport::diskState)
             .anyMatch(disk -> disk != DiskState.CURRENT && disk != DiskState.WHOLE);
     List<String> awaited = inDoubt ? summary.silent() : summary.awaited();
+    if (!votersSuffice(line.reports()) && notVouching(summary) >= MARK_COPIES) {
+      return summary.silent().isEmpty() ? new Wait() : new Await(summary.silent());
+    }
     return acceptLoss || awaited.isEmpty() ? verdict : new Await(awaited);
   }
 
@@ -201,8 +208,26 @@ record RecoveryRules(int voters, Optional<String> changing, long version, boolea
     return reports.stream().filter(report -> report.term() >= floor.term()).toList();
   }
 
-  /// Whether, for each commit, some voter that remembers it must be among the reports.
   private boolean enough(List<VoterReport> reports) {
+    return votersSuffice(reports) || marksMaySuffice(reports);
+  }
+
+  private boolean marksMaySuffice(List<VoterReport> reports) {
+    return !acceptLoss
+        && voters == 3
+        && changing.isEmpty()
+        && count(reports, DiskState.WHOLE) > 0
+        && reports.stream()
+            .anyMatch(each -> each.diskState() == DiskState.CURRENT && each.witness().canVouch());
+  }
+
+  private static long notVouching(Summary summary) {
+    return summary.silent().size()
+        + summary.witnesses().stream().filter(node -> !node.canVouch()).count();
+  }
+
+  /// Whether, for each commit, some voter that remembers it must be among the reports.
+  private boolean votersSuffice(List<VoterReport> reports) {
     return acceptLoss ? reports.size() == voters : inEachSet(reports, RecoveryRules::enoughOf);
   }
 

@@ -14,10 +14,9 @@ public record VoterReport(
   public enum DiskState {
     /// It has caught up since it started, so it remembers all that it promised.
     CURRENT,
-    /// Its disk looks whole, but may be an old one.
+    /// Its disk looks whole, but may be an old one. So may a log that was cut at a torn write.
     WHOLE,
-    /// It may lack nothing, but its files are copies of those that it wrote, or its log ended in
-    /// what was either a torn write or damage.
+    /// It may lack nothing, but its files are copies of those that it wrote.
     SUSPECT,
     /// It has never caught up on this disk.
     BLANK,

@@ -15,20 +15,43 @@ import reach.cluster.VoterSet;
 /// @param seen its commit mark in that history
 /// @param voters the newest set on its disk; absent for the founders'. On a blank disk, the one
 ///   that it has kept outside its data folder.
+/// @param vouches present if every commit that a client hears of is marked on three nodes, and this
+///   node has read the catalog since it started. Its mark then covers all that it ever synced,
+///   whatever became of its disk. Absent below format level 9.
 public record Witness(
     String node,
     boolean votes,
     String history,
     List<String> ended,
     LogPosition seen,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable VoterSet voters) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable VoterSet voters,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean vouches) {
   /// For a node that knows of no change of voters.
   public Witness(String node, boolean votes, String history, List<String> ended, LogPosition seen) {
     this(node, votes, history, ended, seen, null);
   }
 
+  public Witness(
+      String node,
+      boolean votes,
+      String history,
+      List<String> ended,
+      LogPosition seen,
+      @Nullable VoterSet voters) {
+    this(node, votes, history, ended, seen, voters, null);
+  }
+
   public Witness {
     ended = List.copyOf(ended);
+  }
+
+  /// The same node, once it [#vouches].
+  public Witness vouching() {
+    return new Witness(node, votes, history, ended, seen, voters, true);
+  }
+
+  boolean canVouch() {
+    return vouches != null;
   }
 
   public long votersVersion() {

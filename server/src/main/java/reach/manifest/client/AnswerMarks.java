@@ -13,18 +13,19 @@ import reach.runtime.Timing;
 /// Has a snapshot's commit marked before an answer shows it, as its acknowledgement may never come.
 /// Otherwise voters that go back to old disks could give its number to other contents.
 ///
-/// Plans must go on without log nodes. Then those that run get the mark, and this node's own disk.
+/// Plans must go on without log nodes. Then those that run get the mark, and this node's own disk
+/// or [any three nodes][reach.manifest.Layout#marksAnswersOnThreeNodes].
 final class AnswerMarks {
   private final Scheduler scheduler;
   private final Consumer<Deadline> onLogNodes;
-  private final Consumer<Deadline> onOwnDisk;
+  private final Consumer<Deadline> elsewhere;
   private final Coalescer<Long, Long> writes;
   private volatile long marked;
 
-  AnswerMarks(Scheduler scheduler, Consumer<Deadline> onLogNodes, Consumer<Deadline> onOwnDisk) {
+  AnswerMarks(Scheduler scheduler, Consumer<Deadline> onLogNodes, Consumer<Deadline> elsewhere) {
     this.scheduler = scheduler;
     this.onLogNodes = onLogNodes;
-    this.onOwnDisk = onOwnDisk;
+    this.elsewhere = elsewhere;
     writes = new Coalescer<>(scheduler, "a commit mark", Duration.ZERO, this::write);
   }
 
@@ -41,7 +42,7 @@ final class AnswerMarks {
       try {
         onLogNodes.accept(scheduler.after(Timing.QUICK_TIMEOUT));
       } catch (Refusal _) {
-        onOwnDisk.accept(scheduler.after(Timing.ATTEMPT_TIMEOUT));
+        elsewhere.accept(scheduler.after(Timing.ATTEMPT_TIMEOUT));
       }
       marked = newest;
     }

@@ -135,7 +135,8 @@ final class VoterDiskTest {
       Arrays.fill(torn, Math.max(before.length, 4096 * page), 4096 * (page + 1), (byte) 0);
       Files.write(open, torn);
 
-      assertThat(reopen()).as("without page %d", page).isEqualTo(DiskState.SUSPECT);
+      assertThat(reopen()).as("without page %d", page).isEqualTo(DiskState.WHOLE);
+      assertThat(dir.resolve("torn")).isNotEmptyDirectory();
       assertThat(open).hasBinaryContent(before);
     }
     Files.write(open, entry.toByteArray());

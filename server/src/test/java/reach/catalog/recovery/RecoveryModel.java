@@ -34,7 +34,8 @@ final class RecoveryModel {
   /// @param violation the broken promise, or null
   /// @param run a run that leads to the violation, a state to a line
   /// @param recoveries states in which a voter that had lost its memory has caught up again
-  record Result(String violation, String run, int states, int recoveries) {}
+  /// @param joinsOfTwo how often a voter joined on the answers of only two
+  record Result(String violation, String run, int states, int recoveries, int joinsOfTwo) {}
 
   private enum Role {
     FOLLOWER,
@@ -120,8 +121,9 @@ final class RecoveryModel {
           .formatted(role, term, log, backers, open ? "" : " floor" + floor + " " + bounds);
     }
 
-    VoterReport report() {
-      return Reports.of(open ? DiskState.CURRENT : diskState, term, last());
+    VoterReport report(boolean vouches) {
+      VoterReport report = Reports.of(open ? DiskState.CURRENT : diskState, term, last());
+      return vouches && open ? Reports.vouching(report) : report;
     }
 
     /// Everything but the sets of voters, without the parts of the bounds that can no longer
@@ -197,6 +199,8 @@ final class RecoveryModel {
   /// The part of the commit marks' protocol that a test may leave out, to see the check fail.
   enum Marks {
     WHOLE,
+    /// Whole, and the nodes vouch for their marks, so that two of three voters go on.
+    VOUCHED,
     MAKE_NO_PROMISE,
     ARE_NOT_READ
   }
@@ -220,6 +224,7 @@ final class RecoveryModel {
   private String violation;
   private String run = "";
   private int recoveries;
+  private int joinsOfTwo;
 
   /// @param maxRestarts how many restarts a run has; in one of them, at most, the disk goes back
   RecoveryModel(int size, int maxTerm, int maxRestarts, Rule rule) {
@@ -231,6 +236,13 @@ final class RecoveryModel {
   static RecoveryModel withOldDisks(int size, int maxTerm, int old, Marks marks) {
     return new RecoveryModel(
         size, maxTerm, old, old, marks, (rules, reports) -> rules.decide(reports, false));
+  }
+
+  /// Runs of three voters whose nodes vouch, and whose disks forget nothing but their votes. No
+  /// commit may be lost, marked or not.
+  static RecoveryModel withWholeDisks(int maxTerm, int restarts) {
+    return new RecoveryModel(
+        3, maxTerm, restarts, 1, Marks.VOUCHED, (rules, reports) -> rules.decide(reports, false));
   }
 
   private RecoveryModel(
@@ -263,7 +275,7 @@ final class RecoveryModel {
         }
       }
     }
-    return new Result(violation, run, seen.size(), recoveries);
+    return new Result(violation, run, seen.size(), recoveries, joinsOfTwo);
   }
 
   private World founded(World world) {
@@ -298,7 +310,7 @@ final class RecoveryModel {
     Voter voter = next.edit(i);
     voter.step = Step.JUDGE;
     if (maxForgetful > 1 && marks != Marks.ARE_NOT_READ) {
-      next.promised = marks == Marks.WHOLE ? Math.max(next.promised, voter.floor) : 0;
+      next.promised = marks != Marks.MAKE_NO_PROMISE ? Math.max(next.promised, voter.floor) : 0;
       voter.heard = Math.max(0, 31 - Integer.numberOfLeadingZeros(next.marked));
       voter.promised = next.promised;
     }
@@ -350,7 +362,8 @@ final class RecoveryModel {
       Voter candidate = next.edit(i);
       candidate.raise(voter.term + 1L);
       candidate.voted = true;
-      next.highestStood = maxForgetful == 1 ? 0 : Math.max(next.highestStood, candidate.term);
+      boolean drawsFar = maxForgetful > 1 || marks == Marks.VOUCHED;
+      next.highestStood = drawsFar ? Math.max(next.highestStood, candidate.term) : 0;
       if (voter.bounds.allowsVote(candidate.term, voter.last())) {
         candidate.role = Role.CANDIDATE;
         candidate.backers = 1 << i;
@@ -422,7 +435,8 @@ final class RecoveryModel {
       }
       return;
     }
-    boolean mayForget = Arrays.stream(world.voters).noneMatch(v -> v.forgot);
+    boolean mayForget =
+        marks != Marks.VOUCHED && Arrays.stream(world.voters).noneMatch(v -> v.forgot);
     if (!mayForget || world.restarts + 1 < maxRestarts) {
 
       visit(rebooted(world, i, voter.diskState, voter.term, voter.log, voter.forgot));
@@ -472,7 +486,7 @@ final class RecoveryModel {
           if (floor > next.voters[j].term) {
             next.edit(j).raise(floor);
           }
-          reports.add(next.voters[j].report());
+          reports.add(next.voters[j].report(marks == Marks.VOUCHED));
         }
       }
       Voter voter = next.edit(i);
@@ -504,6 +518,7 @@ final class RecoveryModel {
           voter.step = term <= maxTerm ? Step.RAISE_TO_NEW_ERA : Step.RAISE;
         }
         case RecoveryRules.Join(RecoveryBounds bounds) -> {
+          joinsOfTwo += reports.size() == 2 ? 1 : 0;
           voter.raise(bounds.term());
           voter.bounds = bounds;
         }

@@ -168,6 +168,32 @@ final class RecoveryRulesTest {
   }
 
   @ParameterizedTest
+  @MethodSource("oldDisks")
+  void twoOfThreeVotersOnOldDisksLoseNoAcknowledgedCommit(int voters, int terms, int old) {
+    Result result = RecoveryModel.withOldDisks(voters, terms, old, Marks.VOUCHED).explore();
+
+    System.out.printf("%d terms, %d old disks, vouched: %s%n", terms, old, result);
+    assertThat(result.violation()).as(result.run()).isNull();
+    assertThat(result.joinsOfTwo()).isPositive();
+  }
+
+  @Test
+  void twoOfThreeVotersOnWholeDisksLoseNoCommitAtAll() {
+    Result result = RecoveryModel.withWholeDisks(4, 2).explore();
+
+    System.out.printf("whole disks, vouched: %s%n", result);
+    assertThat(result.violation()).as(result.run()).isNull();
+    assertThat(result.joinsOfTwo()).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4", "5", "6"})
+  void twoOfThreeVotersMeetEveryMarkWhateverTheDisksHold(int nodes) {
+    assertThat(TwoOfThree.all(nodes)).noneMatch(TwoOfThree::losesTheBatch);
+    assertThat(TwoOfThree.all(nodes)).anyMatch(TwoOfThree::joins);
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"MAKE_NO_PROMISE", "ARE_NOT_READ"})
   void theCheckOfOldDisksFailsWithoutAnyOnePartOfTheMarks(Marks marks) {
     assertThat(RecoveryModel.withOldDisks(3, 4, 3, marks).explore().violation())
@@ -311,10 +337,17 @@ final class RecoveryRulesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the restarted voter may be on an old image, so the silent one is awaited",
-      withExceptions = AssertionError.class)
   void aVoterThatRestartsOnItsOwnDiskGoesOnWhileOneOfThreeIsDown() {
+    var fourth = List.of(TwoOfThree.State.RUNNING);
+    assertThat(new TwoOfThree(true, false, fourth, 0b1110).joins()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "the restarted voter may be on an old image, and only two nodes may know of an answer",
+      withExceptions = AssertionError.class)
+  void aVoterThatRestartsOnItsOwnDiskGoesOnWhileOneOfThreeNodesInAllIsDown() {
     assertThat(decide(3, BACK, RUNNING)).isNotInstanceOf(Wait.class);
   }
 

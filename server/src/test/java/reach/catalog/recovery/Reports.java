@@ -30,6 +30,15 @@ public final class Reports {
     return new VoterReport(disk, term, new Lineage(List.of(), last), LogPosition.NONE, BLANK);
   }
 
+  static VoterReport vouching(VoterReport report) {
+    return new VoterReport(
+        report.diskState(),
+        report.term(),
+        report.log(),
+        report.checkpoint(),
+        report.witness().vouching());
+  }
+
   static Witness outsider(LogPosition seen) {
     return new Witness("n5", false, "history", List.of(), seen);
   }

@@ -43,7 +43,11 @@ final class CommitMarkService implements AutoCloseable {
   /// Apart from [#saving], since it writes to what may be another disk.
   private final Loop copying;
 
+  /// Apart from both, since it waits for the catalog.
+  private final Loop reading;
+
   private volatile Membership membership;
+  private volatile boolean vouches;
   private volatile boolean copiesOutside;
   private volatile Supplier<List<Member>> active;
 
@@ -62,6 +66,7 @@ final class CommitMarkService implements AutoCloseable {
     copying = new Loop(host.scheduler(), "outside-mark");
     membership = files.readMembership();
     saving = new Loop(host.scheduler(), "commit-mark");
+    reading = new Loop(host.scheduler(), "vouch");
   }
 
   /// @param roles the transport of the node's roles
@@ -72,6 +77,34 @@ final class CommitMarkService implements AutoCloseable {
     marks.beforeNewEra(manifest::noteNewEra);
     saving.start(() -> save(manifest));
     copying.start(() -> copiesOutside ? outside.update(marks) : Timing.CHECK_PERIOD);
+    reading.start(() -> keepUp(manifest));
+  }
+
+  /// See [Witness#vouches].
+  boolean vouches() {
+    return vouches;
+  }
+
+  private Duration keepUp(ManifestClient manifest) {
+    if (!manifest.layout().marksAnswersOnThreeNodes()) {
+      vouches = false;
+      return Timing.CHECK_PERIOD;
+    }
+    boolean answers = host.config().self().has(Role.GATEWAY);
+    if (answers || !vouches) {
+      Deadline deadline = host.scheduler().after(Timing.QUICK_TIMEOUT);
+      try {
+        long snapshot = manifest.head(deadline).snapshot();
+        vouches = manifest.layout().marksAnswersOnThreeNodes();
+        if (answers) {
+          // Now, so that this snapshot can still be shown when fewer than three nodes are left.
+          manifest.markAnswered(snapshot, deadline);
+        }
+      } catch (Refusal _) {
+        // The next turn tries again.
+      }
+    }
+    return Timing.UPKEEP_PERIOD;
   }
 
   /// From now on the mark and the membership are kept in the [MembersFolder] too.
@@ -200,5 +233,6 @@ final class CommitMarkService implements AutoCloseable {
   public void close() {
     saving.close();
     copying.close();
+    reading.close();
   }
 }

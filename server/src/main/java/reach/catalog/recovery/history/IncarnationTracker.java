@@ -185,13 +185,17 @@ public final class IncarnationTracker implements AutoCloseable {
 
   private Witness witness() {
     Succession known = succession;
-    return new Witness(
-        host.name(),
-        host.voters().includesSelf(),
-        known.next().orElse(followed.getNow("")),
-        known.ended(),
-        known.next().isPresent() ? LogPosition.NONE : marks.mark().seen(),
-        followed.isDone() ? news.stored() : news.kept());
+    // Read first, so that the mark is from after the read of the catalog.
+    boolean vouches = service.vouches() && known.next().isEmpty();
+    var witness =
+        new Witness(
+            host.name(),
+            host.voters().includesSelf(),
+            known.next().orElse(followed.getNow("")),
+            known.ended(),
+            known.next().isPresent() ? LogPosition.NONE : marks.mark().seen(),
+            followed.isDone() ? news.stored() : news.kept());
+    return vouches ? witness.vouching() : witness;
   }
 
   private void readSuccession() throws IOException {
