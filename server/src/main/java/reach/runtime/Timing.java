@@ -69,5 +69,8 @@ public final class Timing {
   /// snapshots come faster than that allows, each reply brings several.
   public static final Duration SPACING_PER_POLL = Duration.ofNanos(400_000);
 
+  /// The longest that the leader keeps a new snapshot from the replicas.
+  public static final Duration LONGEST_TICK = Duration.ofMillis(200);
+
   private Timing() {}
 }
