@@ -27,8 +27,11 @@ import reach.runtime.Timing;
 /// on at once. An empty one waits for a read of the catalog: a query's, or else the follower's own.
 /// A change of details is noticed in the same way.
 public final class Follower implements AutoCloseable {
-  /// Further behind than this, a leap is quicker than the steps.
+  /// Further behind than both of these, a leap is quicker than the steps. Many gateways make that
+  /// many snapshots in a few seconds, which is less than a leap takes.
   public static final int MAX_LAG_SNAPSHOTS = 2_000;
+
+  private static final Duration MAX_LAG = Duration.ofSeconds(30);
 
   private static final Duration MAX_WAIT = Duration.ofMillis(250);
 
@@ -55,6 +58,12 @@ public final class Follower implements AutoCloseable {
   private final Lag lag;
   private volatile long reached = -1;
   private Deadline nextRead;
+
+  /// A snapshot that was the newest known some time ago, and [#MAX_LAG] after that time.
+  private record Mark(long snapshot, Deadline overdue) {}
+
+  private Mark passed;
+  private Mark ahead;
   private volatile boolean closed;
   private final AtomicBoolean leapWanted = new AtomicBoolean();
 
@@ -68,6 +77,8 @@ public final class Follower implements AutoCloseable {
     scheduler = routes.scheduler();
     lag = new Lag(scheduler.clock());
     nextRead = scheduler.after(Duration.ZERO);
+    passed = new Mark(-1, nextRead);
+    ahead = passed;
     loop = new Loop(scheduler, "follow-stream");
   }
 
@@ -134,6 +145,8 @@ public final class Follower implements AutoCloseable {
     Merger current = merger;
     if (current == null) {
       reached = state.leap();
+      passed = new Mark(reached, scheduler.after(MAX_LAG));
+      ahead = passed;
       current = startMerger();
     } else if (!current.sections().equals(routes.sections())) {
       current.close();
@@ -164,8 +177,13 @@ public final class Follower implements AutoCloseable {
   /// The catalog also forgets the specs of snapshots that have expired.
   private boolean isTooFarBehind() {
     Head read = newestRead();
-    return read.snapshot() > reached
-        && (read.snapshot() - reached > MAX_LAG_SNAPSHOTS
+    if (reached >= ahead.snapshot && read.snapshot() > ahead.snapshot) {
+      passed = ahead;
+      ahead = new Mark(read.snapshot(), scheduler.after(MAX_LAG));
+    }
+    long behind = read.snapshot() - reached;
+    return behind > 0
+        && ((behind > MAX_LAG_SNAPSHOTS && passed.overdue.passed())
             || read.specs().getFirst().sinceSnapshot() > reached + 1);
   }
 

@@ -39,7 +39,7 @@ public final class History {
   /// A span of recent snapshots is merged from this many narrower ones.
   private static final int FAN_IN = 4;
 
-  private static final int WIDEST_RECENT_SPAN = FAN_IN * FAN_IN * FAN_IN;
+  private static final int WIDEST_RECENT_SPAN = Math.powExact(FAN_IN, 6);
 
   /// A generation or delta is cut into 4 to 8 spans, unless they would have fewer snapshots than
   /// this.
