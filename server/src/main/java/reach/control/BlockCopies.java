@@ -36,7 +36,7 @@ final class BlockCopies {
         layout.ring(Role.LOG).stream()
             .filter(node -> observation.keepsBlocks(node.name()))
             .toList();
-    BlockPage log = observation.manifest().log();
+    BlockPage log = observation.manifest().kept();
     var added = new ArrayList<NewHolder>();
     var choices = new HashMap<List<String>, List<Member>>();
     for (int i = 0; i < log.blocks().size() && added.size() < MAX_NEW_HOLDERS; i++) {
@@ -95,7 +95,7 @@ final class BlockCopies {
   }
 
   private static Stream<List<String>> holdersWith(String node, Observation observation) {
-    return observation.manifest().log().blocks().stream()
+    return observation.manifest().kept().blocks().stream()
         .map(Block::holders)
         .filter(holders -> holders.contains(node));
   }
@@ -107,7 +107,7 @@ final class BlockCopies {
     boolean allUp =
         observation.layout().members().stream()
             .allMatch(node -> !node.has(Role.LOG) || observation.log(node.name()).isPresent());
-    for (Block block : observation.manifest().log().blocks()) {
+    for (Block block : observation.manifest().kept().blocks()) {
       if (block.addsPairs() && !(allUp && block.holders().size() >= wanted)) {
         missing +=
             lackByHolders.computeIfAbsent(

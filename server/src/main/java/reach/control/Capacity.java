@@ -93,7 +93,7 @@ final class Capacity {
     long[] bytesAfter = bytesAfterEach(observation.manifest().log());
     for (int group : observation.groups().toArray()) {
       GroupHouseholds counted = of(group);
-      long unapplied = mostAfter(counted.applied(), observation, bytesAfter);
+      long unapplied = mostAfter(group, counted.applied(), observation, bytesAfter);
       for (String node : observation.layout().placement(group).keepers()) {
         Load load = loads.computeIfAbsent(node, _ -> new Load());
         load.held += counted.households();
@@ -204,10 +204,16 @@ final class Capacity {
   }
 
   /// The most households that the blocks after a snapshot can bring one group.
-  private static long mostAfter(long applied, Observation observation, long[] bytesAfter) {
+  private static long mostAfter(
+      int group, long applied, Observation observation, long[] bytesAfter) {
     int done = observation.manifest().log().countThrough(applied);
     int groups = observation.layout().view().placements().size();
-    return bytesAfter[done] / groups / SLICE_BYTES_A_HOUSEHOLD;
+    long spooled =
+        observation
+            .manifest()
+            .spools()
+            .replacedBytesAfter(Math.max(applied, observation.manifest().floor(group)));
+    return (spooled + bytesAfter[done]) / groups / SLICE_BYTES_A_HOUSEHOLD;
   }
 
   /// For each number of the log's first blocks, the bytes of the rest.

@@ -23,8 +23,8 @@ import reach.shard.ShardReport;
 /// Decides which groups change nodes. A move first adds an incoming node, and drops the outgoing
 /// one only when the new copy has caught up.
 ///
-/// The log cannot be truncated while an incoming node has no copy. So a move starts only towards a
-/// node with room, and is cancelled as soon as it cannot finish or is no longer needed.
+/// The log keeps a group's slices while its incoming node has no copy. So a move starts only
+/// towards a node with room, and is cancelled as soon as it cannot finish or is no longer needed.
 ///
 /// No move leaves a group in fewer failure domains than its [quorum][Layout#quorum] needs. Its last
 /// holder in a second domain stays even if it is dead, and the log is kept for that holder.
@@ -95,7 +95,7 @@ final class GroupMoves {
       }
       return;
     }
-    if (observation.copies(group).isEmpty() && !observation.logRebuilds()) {
+    if (observation.copies(group).isEmpty() && !observation.logRebuilds(group)) {
       return;
     }
     List<String> holders = placement.holders();
@@ -186,7 +186,7 @@ final class GroupMoves {
   /// Whether the log cannot rebuild a group, and no holder is left that could serve it.
   private boolean isOrphaned(int group) {
     Predicate<ShardReport> hasNone = shard -> !shard.starting() && shard.claim(group).isEmpty();
-    return !observation.logRebuilds()
+    return !observation.logRebuilds(group)
         && observation.copies(group).isEmpty()
         && layout.placement(group).holders().stream()
             .allMatch(

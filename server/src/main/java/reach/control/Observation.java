@@ -13,6 +13,7 @@ import reach.manifest.Layout;
 import reach.manifest.Placement;
 import reach.manifest.Progress;
 import reach.manifest.Restore;
+import reach.manifest.Spools;
 import reach.manifest.machine.ManifestMachine;
 import reach.shard.ShardReport;
 
@@ -54,7 +55,7 @@ record Observation(
 
   /// A holder that is silent may have the block.
   private boolean isLost(long snapshot) {
-    BlockPage page = manifest.log();
+    BlockPage page = manifest.kept();
     int index = page.countThrough(snapshot) - 1;
     if (index < 0 || page.snapshotAt(index) != snapshot) {
       return false;
@@ -66,8 +67,8 @@ record Observation(
   }
 
   /// Whether an empty replica can get all that it needs from the log.
-  boolean logRebuilds() {
-    return progress().logIsWhole() && lostThrough == 0;
+  boolean logRebuilds(int group) {
+    return Restore.isOrigin(manifest.floor(group)) && lostThrough == 0;
   }
 
   /// The lost block that replicas should stop waiting for, since every group has a copy that is
@@ -149,7 +150,7 @@ record Observation(
   /// A copy that is verified and, with the log, holds everything durably.
   Optional<ShardReport.Claim> copy(String node, int group) {
     return claim(node, group)
-        .filter(claim -> claim.verified() && claim.flushed() >= progress().truncated())
+        .filter(claim -> claim.verified() && claim.flushed() >= manifest.floor(group))
         .filter(claim -> claim.flushed() >= lostThrough);
   }
 
@@ -185,10 +186,21 @@ record Observation(
         : OptionalLong.of(applied[applied.length / 2]);
   }
 
-  /// The size of the log's blocks after one snapshot, through another.
+  /// The size of the log's blocks after one snapshot, through another. Those that spools have
+  /// replaced count as they were.
   long bytesBetween(long after, long through) {
     BlockPage rest = manifest.log().from(after);
-    return rest.blocks().stream().limit(rest.countThrough(through)).mapToLong(Block::bytes).sum();
+    Spools spools = manifest.spools();
+    return Math.max(0, spools.replacedBytesAfter(after) - spools.replacedBytesAfter(through))
+        + rest.blocks().stream().limit(rest.countThrough(through)).mapToLong(Block::bytes).sum();
+  }
+
+  /// How many blocks follow a snapshot, or did before spools replaced them.
+  long blocksAfter(long snapshot) {
+    return manifest.spools().from(snapshot).stream()
+            .mapToLong(spool -> spool.blocksAfter(snapshot))
+            .sum()
+        + manifest.log().from(snapshot).blocks().size();
   }
 
   /// What a copy of a group takes on disk; 0 if no holder has one.

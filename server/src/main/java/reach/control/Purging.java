@@ -30,7 +30,7 @@ final class Purging {
   /// still names counts too, since a holder that lacks it will copy it.
   static Findings ofCluster(Observation observation, ClusterStatus status) {
     long oldestNamed =
-        observation.manifest().log().blocks().stream()
+        observation.manifest().kept().blocks().stream()
             .filter(Block::addsPairs)
             .mapToLong(block -> block.id().bornMillis())
             .reduce(Long.MAX_VALUE, Math::min);

@@ -57,6 +57,7 @@ final class Reconciler {
   private final Pace pace = new Pace();
   private final LagDetector lagging;
   private final Backpressure backpressure;
+  private final Spooling spooling;
   private final Capacity capacity = new Capacity();
   private Optional<PreviousRound> last = Optional.empty();
   private Deadline notBefore;
@@ -77,6 +78,7 @@ final class Reconciler {
     goneShards = new FailureDetector(host.scheduler(), dead);
     lagging = new LagDetector(ages, dead);
     backpressure = new Backpressure(ages, dead);
+    spooling = new Spooling(host);
     notBefore = host.scheduler().after(Duration.ZERO);
     continuousUntil = notBefore;
   }
@@ -146,9 +148,10 @@ final class Reconciler {
     chooseSolver(observation);
     recordLevel(observation, status);
     long covered = Truncation.coveredThrough(observation);
-    if (covered > state.progress().truncated()) {
+    if (Truncation.drops(observation, covered)) {
       commit(new Command.Truncate(state.progress().epoch(), covered));
     }
+    spooling.update(observation);
     Purging.Findings clean = Purging.ofCluster(observation, status);
     long purged =
         machine.newlyPurged(

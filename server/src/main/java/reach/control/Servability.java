@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import reach.cluster.Member;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
+import reach.manifest.Restore;
 import reach.shard.ShardReport;
 import reach.sketch.Sharding;
 
@@ -37,7 +38,7 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
       }
       slowest = Math.min(slowest, start.getAsLong());
     }
-    return lostBlock(observation.manifest().log().from(slowest));
+    return lostBlock(observation.manifest().kept().from(slowest));
   }
 
   private String withoutReplica(int group) {
@@ -46,7 +47,7 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
             shards, observation.layout().placement(group).keepers(), this::hasOpenedReplicas)
         .orElse(
             "no node is known to hold %s as of snapshot %d, where the log begins.%s"
-                .formatted(shards, observation.progress().truncated(), SEE));
+                .formatted(shards, observation.manifest().floor(group), SEE));
   }
 
   private String withoutBlock(long snapshot, Block block) {
@@ -99,7 +100,8 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
   /// The newest snapshot from which some replica of the group can follow the log.
   private OptionalLong bestStart(int group) {
     // An empty replica will do until the log is first truncated.
-    long best = observation.progress().logIsWhole() ? observation.progress().truncated() : 0;
+    long floor = observation.manifest().floor(group);
+    long best = Restore.isOrigin(floor) ? floor : 0;
     for (String node : observation.layout().placement(group).keepers()) {
       if (shownBefore && observation.shard(node).isEmpty()) {
         return OptionalLong.of(observation.progress().snapshot());
@@ -107,9 +109,7 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
       best =
           Math.max(best, observation.claim(node, group).map(ShardReport.Claim::applied).orElse(0L));
     }
-    return best >= observation.progress().truncated()
-        ? OptionalLong.of(best)
-        : OptionalLong.empty();
+    return best >= floor ? OptionalLong.of(best) : OptionalLong.empty();
   }
 
   private Optional<String> lostBlock(BlockPage needed) {

@@ -16,6 +16,7 @@ import reach.log.LogNode;
 import reach.manifest.Block;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Layout;
+import reach.manifest.Spools;
 import reach.shard.ShardReport;
 
 /// Sums up an observation for operators.
@@ -36,7 +37,7 @@ final class Statuses {
       }
     }
     if (!layout.view().draining().isEmpty()) {
-      observation.manifest().log().blocks().forEach(block -> blockHolders.addAll(block.holders()));
+      observation.manifest().kept().blocks().forEach(block -> blockHolders.addAll(block.holders()));
     }
   }
 
@@ -57,6 +58,7 @@ final class Statuses {
     boolean healthy =
         !movesPlanned
             && unservable.isEmpty()
+            && observation.manifest().spools().all().isEmpty()
             && missingGroups + missingBlocks + moving == 0
             && nodes.stream().allMatch(Statuses::needsNothing);
     var status =
@@ -79,6 +81,7 @@ final class Statuses {
             Stream.of(
                     restoring(layout).stream(),
                     changingVoters(layout.voters()).stream(),
+                    spooled(observation).stream(),
                     failingDisks(observation),
                     fullHeaps(observation),
                     idleShardNodes(layout, nodes).stream())
@@ -98,6 +101,16 @@ final class Statuses {
             ? "Every node runs the new release. `reach upgrade` moves the cluster to its formats."
             : "An upgrade is under way. Nodes that are still on the older release: %d."
                 .formatted(old));
+  }
+
+  private static Optional<String> spooled(Observation observation) {
+    Spools spools = observation.manifest().spools();
+    long bytes = spools.all().stream().mapToLong(spool -> spool.block().bytes()).sum();
+    return spools.all().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "Spools keep %d MB, on three log nodes each, for replicas that are missing or behind. Groups with such a replica: %d."
+                .formatted(Math.ceilDiv(bytes, 1_000_000), spools.floors().size()));
   }
 
   private static Stream<String> failingDisks(Observation observation) {
@@ -175,7 +188,7 @@ final class Statuses {
         observation.answers().containsKey(name),
         observation.boot(name),
         ready,
-        observation.manifest().log().from(slowest).blocks().size(),
+        observation.blocksAfter(slowest),
         draining,
         draining && groups.isEmpty() && !blockHolders.contains(name) && !mayHaveLastCopy(name),
         groups.size(),
@@ -204,6 +217,6 @@ final class Statuses {
         .shard(node)
         .flatMap(shard -> shard.claim(group))
         .map(ShardReport.Claim::applied)
-        .orElse(observation.progress().truncated());
+        .orElse(observation.manifest().floor(group));
   }
 }

@@ -1,5 +1,7 @@
 package reach.control;
 
+import java.util.List;
+import reach.manifest.Spool;
 import reach.shard.ShardReport;
 
 /// Decides how much of the log can go.
@@ -10,18 +12,29 @@ final class Truncation {
   /// its copy counts too, since it will need the blocks that follow that copy. [GroupMoves] keeps
   /// the replicas in two failure domains, so this never rests on the word of one.
   static long coveredThrough(Observation observation) {
-    long covered = observation.progress().snapshot();
-    for (int group : observation.groups().toArray()) {
-      var keepers = observation.layout().placement(group).keepers();
-      if (keepers.isEmpty()) {
-        return 0;
-      }
-      for (String node : keepers) {
-        covered =
-            Math.min(
-                covered, observation.copy(node, group).map(ShardReport.Claim::flushed).orElse(0L));
-      }
-    }
-    return covered;
+    return observation
+        .groups()
+        .mapToLong(group -> coveredThrough(observation, group))
+        .min()
+        .orElse(0);
+  }
+
+  /// The same for one group.
+  static long coveredThrough(Observation observation, int group) {
+    long flushed =
+        observation.layout().placement(group).keepers().stream()
+            .mapToLong(
+                node -> observation.copy(node, group).map(ShardReport.Claim::flushed).orElse(0L))
+            .min()
+            .orElse(0);
+    return Math.min(flushed, observation.progress().snapshot());
+  }
+
+  /// Whether truncating through a snapshot would drop a block or a spool.
+  static boolean drops(Observation observation, long through) {
+    List<Spool> spools = observation.manifest().spools().all();
+    return spools.isEmpty()
+        ? through > observation.progress().truncated()
+        : through >= spools.getFirst().through();
   }
 }

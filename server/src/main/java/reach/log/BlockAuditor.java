@@ -29,8 +29,8 @@ import reach.runtime.Versioned;
 ///
 /// An erasure counts as purged once every log node's [#oldestMillis] is past it. An audit that is
 /// out of date could then bring an older block back, by listing it as missing. So before any copy
-/// the auditor resets that time to 0, reads the catalog again, and skips the blocks that are
-/// truncated. Every block from before a purged erasure is among those.
+/// the auditor resets that time to 0, reads the catalog again, and skips the blocks of which the
+/// log keeps nothing. Every block from before a purged erasure is among those.
 final class BlockAuditor {
   private static final Logger LOG = LoggerFactory.getLogger(BlockAuditor.class);
   private static final Duration REPAIR_TURN = Duration.ofSeconds(5);
@@ -97,7 +97,7 @@ final class BlockAuditor {
     int before = findings.missing();
     for (Audit.Missing missing : audit.missing()) {
       Block block = missing.block();
-      boolean kept = missing.snapshot() > manifest.progress().truncated();
+      boolean kept = missing.snapshot() > manifest.progress().keptAfter();
       if (kept && !files.isSound(block.id()) && !turn.passed()) {
         try {
           copy(block);

@@ -53,7 +53,10 @@ public final class LogNode implements AutoCloseable {
     var writers = new Workers(host.scheduler(), "log-write", 8, 64);
     var readers = new Workers(host.scheduler(), "log-read", 4, 1_024);
     var tail = new TailCache(host.scheduler(), manifest);
-    var slices = new SliceServer(host, tail, files, fetcher);
+    var bands = new BandReader(host, files, fetcher);
+    var slices = new SliceServer(host, manifest, tail, bands);
+    var spools = new SpoolWriter(host, manifest, bands);
+    var spooler = new Workers(host.scheduler(), "log-spool", 1, 1);
     probe = DiskProbe.start(host, "log");
     following = TailFollower.start(host, manifest, tail);
     host.transport()
@@ -75,6 +78,16 @@ public final class LogNode implements AutoCloseable {
               var request = Versioned.read(message, LogReader.Request.class);
               return slices.follow(request, deadline);
             });
+    host.transport()
+        .serve(
+            SpoolOrder.METHOD,
+            (message, deadline) ->
+                spooler.call(
+                    () -> {
+                      spools.write(Versioned.read(message, SpoolOrder.class), deadline);
+                      return new byte[0];
+                    },
+                    deadline));
   }
 
   public static LogNode start(Host host, ManifestClient manifest) {

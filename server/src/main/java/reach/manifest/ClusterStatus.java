@@ -10,7 +10,7 @@ import reach.cluster.Role;
 /// The cluster as its nodes described it after the request arrived.
 ///
 /// @param healthy every node that is not drained is up and has caught up, all data has its full
-///   number of verified copies, and no group is moving
+///   number of verified copies, no group is moving, and no spool is left
 /// @param truncated the newest snapshot whose block the log has dropped
 /// @param logBytes the size of one copy of the blocks that the log keeps
 /// @param unavailableShards the shards that no replica can answer for

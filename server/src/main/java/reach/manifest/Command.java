@@ -182,8 +182,24 @@ public sealed interface Command {
     }
   }
 
-  /// Drops the blocks through a snapshot, unless a boot or a placement has changed since `epoch`.
+  /// Drops the blocks and spools through a snapshot, unless a boot or a placement has changed since
+  /// `epoch`.
   record Truncate(long epoch, long through) implements Command {}
+
+  /// Allows [Spool]s to be born at the outcome's time. No erasure counts as purged while a file of
+  /// that age is left. From format level 9 on, as are the next two.
+  record BeginSpool() implements Command {}
+
+  /// Replaces the log's first blocks by a [Spool] for some groups, unless a boot or a placement has
+  /// changed since `epoch`, or the log no longer begins at `after`. Its holders must pass the tests
+  /// of a [Commit].
+  record CommitSpool(
+      long epoch, long viewVersion, long after, long through, List<Integer> groups, Block block)
+      implements Command {}
+
+  /// The outcome's number is the group's [floor][Spools#floor]. It has the spool with the group's
+  /// first slice after a snapshot, if there is one.
+  record FindSpool(int group, long after) implements Query {}
 
   /// Changes where groups live, unless a boot or a placement has changed since `epoch`.
   record Place(long epoch, List<Move> moves) implements Command {}

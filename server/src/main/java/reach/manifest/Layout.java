@@ -149,9 +149,10 @@ public final class Layout {
   }
 
   /// The ring of log nodes, begun at a writer's own place, so that writers spread evenly. Writers
-  /// are gateways, or shard nodes during a restore.
+  /// are gateways, shard nodes during a restore, or log nodes that spool.
   public List<Member> logsFor(Member writer) {
-    List<Member> writers = ring(writer.has(Role.GATEWAY) ? Role.GATEWAY : Role.SHARD);
+    List<Member> writers =
+        ring(Stream.of(Role.GATEWAY, Role.SHARD).filter(writer::has).findFirst().orElse(Role.LOG));
     return ringFrom(
         Role.LOG,
         Math.max(0, writers.indexOf(voters.withRole(writer))),

@@ -17,6 +17,7 @@ import reach.manifest.ManifestReader.ActiveSpec;
 /// @param expiry what a [Command.ReadExpiry] found
 /// @param signs what a [Command.ReadFeed] found
 /// @param backupPlaces what a [Command.ReadBackupPlaces] found
+/// @param spool what a [Command.FindSpool] found
 /// @param unusedThrough see [ManifestReader.Head]
 /// @param describedAt likewise
 /// @param thirdLevelAfter likewise
@@ -31,6 +32,7 @@ public record Outcome(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Expiry expiry,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> signs,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupPlaces backupPlaces,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Spool spool,
     Progress progress,
     List<ActiveSpec> specs,
     long unusedThrough,

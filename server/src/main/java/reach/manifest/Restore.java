@@ -38,6 +38,8 @@ public record Restore(String backup, long origin, List<Integer> loadedGroups, lo
     loadedGroups = List.copyOf(loadedGroups);
   }
 
+  /// If a group's floor is one, the log has every change since the cluster was empty, so that a
+  /// replica needs no copy.
   public static boolean isOrigin(long snapshot) {
     return snapshot % ORIGIN_SPACING == 0;
   }

@@ -14,12 +14,12 @@ import reach.base.Refusal;
 import reach.cluster.Role;
 import reach.log.LogReader;
 import reach.manifest.Layout;
-import reach.manifest.Progress;
 import reach.runtime.LongPoll;
 import reach.runtime.Loop;
 import reach.runtime.Retry;
 import reach.runtime.Scheduler;
 import reach.runtime.Signal;
+import reach.runtime.Timing;
 import reach.store.Store;
 
 /// One open store, following the log until it is retired.
@@ -64,6 +64,7 @@ final class Replica {
   private volatile boolean givingWay;
   private volatile long applied;
   private volatile long flushed;
+  private volatile long floor;
   private volatile long diskBytes;
   private volatile Deadline caughtUpUntil;
   private volatile Deadline nextMerge;
@@ -198,11 +199,10 @@ final class Replica {
   }
 
   private Duration follow() throws IOException {
-    Progress log = node.manifest().progress();
     long target = node.manifest().newest().get();
-    if (applied < log.truncated()) {
+    if (applied < node.manifest().progress().truncated() && applied < askFloor()) {
       store.markUnusable(
-          "it has snapshot %d, and the log begins after %d".formatted(applied, log.truncated()));
+          "it has snapshot %d, and the log begins after %d".formatted(applied, floor));
       return POLL;
     }
     if (node.outOfHeap().getAsBoolean()) {
@@ -224,6 +224,12 @@ final class Replica {
       caughtUpUntil = scheduler.after(FAR_BEHIND);
     }
     return Duration.ZERO;
+  }
+
+  /// Finds where the log begins for this group.
+  long askFloor() {
+    floor = node.manifest().floor(group, scheduler.after(Timing.BRIEF_TIMEOUT));
+    return floor;
   }
 
   private Duration spacing() {
@@ -282,7 +288,7 @@ final class Replica {
     try {
       long horizon = retention.limit(node.manifest().progress().horizon(), applied);
       // A replica that is away must later hold all that this one holds meanwhile.
-      long everywhere = node.manifest().progress().truncated();
+      long everywhere = Math.max(floor, node.manifest().progress().keptAfter());
       store.run(open -> open.forgetOnlyThrough(everywhere));
       boolean merged = store.use(open -> open.compact(horizon));
       diskBytes = store.use(Store::diskBytes);

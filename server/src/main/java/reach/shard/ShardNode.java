@@ -47,6 +47,8 @@ public final class ShardNode implements AutoCloseable {
   /// And at most one a core, or merges would take most of it from applying and queries.
   private static final int MAX_COMPACTORS = 3;
 
+  private static final Duration FLOOR_PERIOD = Duration.ofMinutes(1);
+
   private static final String COMPARING = "comparing its replicas with the other copies";
 
   private final Host host;
@@ -109,6 +111,7 @@ public final class ShardNode implements AutoCloseable {
     node.run(
         new Loop(host.scheduler(), "scrub"), new Scrubber(host.scheduler(), node::scrubs)::turn);
     node.run(new Loop(host.scheduler(), "leases"), node::freeRoom);
+    node.run(new Loop(host.scheduler(), "floors"), node::askFloors);
     node.run(new Loop(host.scheduler(), "compare-copies"), node.copies::step);
     node.run(new Loop(host.scheduler(), "report-doubts"), node.doubtReporter::step);
     node.copies.serve();
@@ -278,6 +281,12 @@ public final class ShardNode implements AutoCloseable {
         .mapToLong(replica -> replica.claim().applied())
         .min()
         .orElse(0);
+  }
+
+  /// So that one group's spools keep no other from forgetting households.
+  private Duration askFloors() {
+    replicas.working().forEach(Replica::askFloor);
+    return FLOOR_PERIOD;
   }
 
   private long lag() {

@@ -112,6 +112,7 @@ class SliceServerTest {
     }
     var tail = new TailCache(host.scheduler(), manifest);
     tail.extend(new BlockPage(0, BLOCKS, blocks));
-    return new SliceServer(host, tail, files, new BlockFetcher(host, manifest));
+    return new SliceServer(
+        host, manifest, tail, new BandReader(host, files, new BlockFetcher(host, manifest)));
   }
 }

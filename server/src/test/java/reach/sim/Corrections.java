@@ -52,6 +52,10 @@ final class Corrections implements Invariant {
   private final World world;
   private final List<Request> requests = new ArrayList<>();
   private final Map<Long, Long> committedAtMillis = new HashMap<>();
+
+  /// By the time of their birth, the snapshot after which spools may begin.
+  private final Map<Long, Long> spoolsBegun = new HashMap<>();
+
   int replays;
   int lateBatches;
   long newestErasure;
@@ -145,6 +149,9 @@ final class Corrections implements Invariant {
     if (after.snapshot() > before.snapshot()) {
       committedAtMillis.put(after.snapshot(), after.timeMillis());
     }
+    if (command instanceof Command.BeginSpool) {
+      spoolsBegun.putIfAbsent(after.timeMillis(), after.truncated());
+    }
     if (command instanceof Command.MarkPurged(long epoch, long through)
         && epoch == before.epoch()) {
       purgedThrough = Math.max(purgedThrough, through);
@@ -166,6 +173,11 @@ final class Corrections implements Invariant {
       check(
           block.bornMillis() > committedAtMillis.get(erasure),
           "purged with an old block",
+          node,
+          file);
+      check(
+          spoolsBegun.getOrDefault(block.bornMillis(), erasure) >= erasure,
+          "purged with a spool of old blocks",
           node,
           file);
     }

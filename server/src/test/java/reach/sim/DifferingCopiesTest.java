@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.manifest.ClusterStatus;
+import reach.manifest.Restore;
 import reach.sim.Cluster.Shape;
 
 class DifferingCopiesTest {
@@ -19,7 +20,7 @@ class DifferingCopiesTest {
     play(
         new Shape(6, 3, 3, 3, 1, 1, 6),
         cluster -> {
-          cluster.await("truncation", () -> !cluster.progress().logIsWhole());
+          cluster.await("truncation", () -> !Restore.isOrigin(cluster.progress().truncated()));
           for (int place = 0; place < 3; place++) {
             SimNode holder = cluster.holders(0).get(place);
             holder.kill();
@@ -46,7 +47,7 @@ class DifferingCopiesTest {
     play(
         new Shape(6, 3, 3, 3, 1, 8, 6),
         cluster -> {
-          cluster.await("truncation", () -> !cluster.progress().logIsWhole());
+          cluster.await("truncation", () -> !Restore.isOrigin(cluster.progress().truncated()));
           SimNode harmed = cluster.holders(0).get(1);
           cluster.network.slowness.put("shard.digest", Duration.ofSeconds(30));
           harmed.kill();
@@ -69,7 +70,7 @@ class DifferingCopiesTest {
     play(
         new Shape(6, 3, 3, 3, 1, 1, 6),
         cluster -> {
-          cluster.await("truncation", () -> !cluster.progress().logIsWhole());
+          cluster.await("truncation", () -> !Restore.isOrigin(cluster.progress().truncated()));
           SimNode sound = cluster.holders(0).getFirst();
           SimNode harmed = cluster.holders(0).get(1);
           SimNode dead = cluster.holders(0).getLast();
@@ -96,7 +97,7 @@ class DifferingCopiesTest {
     play(
         new Shape(6, 3, 3, 3, 1, 1, 6),
         cluster -> {
-          cluster.await("truncation", () -> !cluster.progress().logIsWhole());
+          cluster.await("truncation", () -> !Restore.isOrigin(cluster.progress().truncated()));
           SimNode loser = cluster.holders(0).getLast();
           cluster.network.lostCalls.add(List.of("" + loser, "names.lookup"));
           loser.kill();
@@ -140,7 +141,7 @@ class DifferingCopiesTest {
     play(
         new Shape(6, 3, 3, 3, 1, 1, 6),
         cluster -> {
-          cluster.await("truncation", () -> !cluster.progress().logIsWhole());
+          cluster.await("truncation", () -> !Restore.isOrigin(cluster.progress().truncated()));
           SimNode sound = cluster.holders(0).getFirst();
           SimNode harmed = cluster.holders(0).get(1);
           SimNode stillHarmed = cluster.holders(0).getLast();

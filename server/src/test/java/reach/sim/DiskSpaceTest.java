@@ -10,11 +10,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reach.base.Refusal;
 import reach.manifest.Placement;
 import reach.sim.Cluster.Shape;
+import reach.wire.FormatLevel;
 
 /// Repairs on shard nodes that have no room for a second replica.
 class DiskSpaceTest {
@@ -104,10 +105,8 @@ class DiskSpaceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the log stands in for the third copy, until it is full and batches are refused",
-      withExceptions = AssertionFailedError.class)
   void theLogDoesNotGrowForADeadNodeWhoseGroupHasNowhereToGo() {
+    FormatLevel.learn(FormatLevel.THIRD);
     var truncated = new AtomicBoolean();
     playTwoThirdsFull(
         NO_SPARE,
@@ -122,7 +121,7 @@ class DiskSpaceTest {
     assertThat(truncated.get()).isTrue();
   }
 
-  /// A limit: the log stands in for the third copy, and no batch is acknowledged on fewer.
+  /// Below level 9 the log stands in for the third copy, and no batch is acknowledged on fewer.
   @Test
   void theLogKeepsTheBlocksOfADeadNodeWithNoSuccessorAndRefusesBatchesOnceItIsFull() {
     playTwoThirdsFull(
@@ -144,9 +143,11 @@ class DiskSpaceTest {
         });
   }
 
-  /// Why the log must grow: it is all that the dead node's replica lacks.
-  @Test
-  void aGroupWithNowhereToGoSurvivesTheLossOfBothRunningReplicas() {
+  /// The log or its spools have all that the dead node's replica lacks.
+  @ParameterizedTest
+  @ValueSource(ints = {FormatLevel.SECOND, FormatLevel.THIRD})
+  void aGroupWithNowhereToGoSurvivesTheLossOfBothRunningReplicas(int level) {
+    FormatLevel.learn(level);
     playTwoThirdsFull(
         NO_SPARE,
         cluster -> {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -35,6 +36,17 @@ final class Invariants {
         new NamedBlocksAreNeverDeleted(cluster),
         new TruncationLeavesThreeCopies(cluster),
         new HealthyMeansWhole(cluster));
+  }
+
+  /// The block or the spool that a command has added to the log.
+  private static Optional<Block> added(Command command, Progress before, Progress after) {
+    return switch (command) {
+      case Command.Commit commit when after.snapshot() > before.snapshot() ->
+          Optional.of(commit.block());
+      case Command.CommitSpool spool when after.truncated() > before.truncated() ->
+          Optional.of(spool.block());
+      default -> Optional.empty();
+    };
   }
 
   static final class AcknowledgedBatchesSurvive implements Invariant {
@@ -127,8 +139,7 @@ final class Invariants {
 
     @Override
     public void applied(Command command, Progress before, Progress after) {
-      if (command instanceof Command.Commit(Block block, _, _, _)
-          && after.snapshot() > before.snapshot()) {
+      for (Block block : added(command, before, after).stream().toList()) {
         check(committed.add(block.id()), "a block is committed twice", block);
         check(Set.copyOf(block.holders()).size() >= Layout.COPIES, "too few holders", block);
         Path file = SimNode.LOG.resolve(block.id().toString());
@@ -154,12 +165,10 @@ final class Invariants {
 
     @Override
     public void applied(Command command, Progress before, Progress after) {
-      if (command instanceof Command.Commit(Block block, _, _, _)
-          && after.snapshot() > before.snapshot()) {
-        checkSpread(Role.LOG, cluster.named(block.holders()), block);
-      }
+      added(command, before, after)
+          .ifPresent(block -> checkSpread(Role.LOG, cluster.named(block.holders()), block));
       if (command instanceof Command.ReleaseBlocks) {
-        cluster.raft.truth.state().log().blocks().stream()
+        cluster.raft.truth.state().kept().blocks().stream()
             .filter(Block::addsPairs)
             .forEach(block -> checkSpread(Role.LOG, cluster.named(block.holders()), block));
       }
@@ -195,7 +204,7 @@ final class Invariants {
     public void deleting(SimNode node, Path path) {
       var id = BlockId.parse(path.getFileName().toString());
       if (id.isPresent()) {
-        var blocks = cluster.raft.truth.state().log().blocks();
+        var blocks = cluster.raft.truth.state().kept().blocks();
         check(blocks.stream().noneMatch(b -> b.id().equals(id.get())), "deleted", node, path);
       }
     }
@@ -205,6 +214,7 @@ final class Invariants {
   /// a node is excused.
   static final class TruncationLeavesThreeCopies implements Invariant {
     private final Cluster cluster;
+    private final Map<Integer, Long> floors = new HashMap<>();
 
     TruncationLeavesThreeCopies(Cluster cluster) {
       this.cluster = cluster;
@@ -212,15 +222,22 @@ final class Invariants {
 
     @Override
     public void applied(Command command, Progress before, Progress after) {
-      if (after.truncated() == before.truncated()) {
+      if (after.truncated() == before.truncated() && after.keptAfter() == before.keptAfter()) {
         return;
       }
       for (int group = 0; group < cluster.groups(); group++) {
+        long floor = cluster.raft.truth.state().floor(group);
+        long earlier = floors.getOrDefault(group, 0L);
+        floors.put(group, floor);
+        check(floor >= earlier, "a group's floor fell", group, after);
+        if (floor == earlier) {
+          continue;
+        }
         List<SimNode> holders = cluster.holders(group);
         check(holders.size() == Layout.COPIES, "too few holders", holders);
         for (SimNode node : holders) {
           check(
-              node.harmUnannounced || node.durableSnapshot(group) >= after.truncated(),
+              node.harmUnannounced || node.durableSnapshot(group) >= floor,
               "a holder lacks truncated blocks",
               node,
               group,

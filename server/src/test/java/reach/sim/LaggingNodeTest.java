@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.manifest.Placement;
+import reach.manifest.Restore;
 import reach.sim.Cluster.Shape;
 
 /// Shard nodes that answer the leader, and do not keep up with the log. The clients send about 13
@@ -169,7 +170,7 @@ class LaggingNodeTest {
     play(
         new Shape(6, 3, 3, 3, 1, 1, 6),
         cluster -> {
-          cluster.await("truncation", () -> !cluster.progress().logIsWhole());
+          cluster.await("truncation", () -> !Restore.isOrigin(cluster.progress().truncated()));
           List<SimNode> holders = cluster.holders(0);
           holders.forEach(SimNode::kill);
           holders.getFirst().replaceDisk(new Volume());
@@ -188,7 +189,7 @@ class LaggingNodeTest {
     play(
         new Shape(7, 3, 3, 4, 1, 1, 7),
         cluster -> {
-          cluster.await("truncation", () -> !cluster.progress().logIsWhole());
+          cluster.await("truncation", () -> !Restore.isOrigin(cluster.progress().truncated()));
           List<SimNode> holders = cluster.holders(0);
           holders.forEach(SimNode::kill);
           // A real node makes this folder at its start. Without it the disk's probe fails.

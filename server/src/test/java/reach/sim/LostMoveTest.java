@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
 import reach.manifest.Placement;
+import reach.manifest.Restore;
 import reach.sim.Cluster.Shape;
 
 /// The catalog places a group on three nodes that have nothing of it, as when it has lost its
@@ -90,7 +91,7 @@ class LostMoveTest {
           cluster.await("batches", () -> cluster.progress().snapshot() > 10);
           cluster.clients.busy = false;
           cluster.passSeconds(15);
-          assertThat(cluster.progress().logIsWhole()).isTrue();
+          assertThat(Restore.isOrigin(cluster.progress().truncated())).isTrue();
           cluster.voters().forEach(node -> node.replaceDisk(new Volume()));
           cluster.voters().forEach(SimNode::start);
           cluster.later(

@@ -8,10 +8,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import reach.base.Refusal;
+import reach.manifest.Block;
 import reach.manifest.Command;
 import reach.manifest.Skip;
+import reach.manifest.Spool;
 
 /// Draws faults at random, then heals the cluster and demands progress.
 ///
@@ -57,13 +60,52 @@ final class Nemesis {
 
   static void run(Cluster cluster) {
     var nemesis = new Nemesis(cluster);
-    nemesis.strike();
+    nemesis.strike(0);
     nemesis.heal();
     cluster.demandProgress();
   }
 
+  /// The same while one replica stays away and no copy gets anywhere, so that spools are written
+  /// throughout. Some of the losses are aimed at them.
+  static void runWithSpools(Cluster cluster) {
+    var nemesis = new Nemesis(cluster);
+    cluster.awaitHealthy();
+    cluster.awaitTruncation();
+    cluster.network.slowness.put("shard.acquire", Duration.ofMinutes(1));
+    cluster.holders(0).stream()
+        .filter(node -> !cluster.voters().contains(node))
+        .findFirst()
+        .ifPresent(SimNode::kill);
+    cluster.await("a spool", () -> cluster.progress().spooledAfter() != null);
+    cluster.later(cluster.world.upToMillis(30_000), nemesis::harmSpools);
+    nemesis.strike(cluster.world.nanos());
+    cluster.network.slowness.clear();
+    nemesis.heal();
+    cluster.demandProgress();
+  }
+
+  private void harmSpools() {
+    List<Spool> spools = cluster.raft.truth.state().spools().all();
+    if (spools.isEmpty()) {
+      return;
+    }
+    Block block = world.anyOf(spools).block();
+    Path file = SimNode.LOG.resolve(block.id().toString());
+    for (SimNode holder : cluster.named(block.holders())) {
+      if (world.chance(0.5)) {
+        lose(() -> restartAfter(holder, () -> holder.replaceDisk(new Volume())));
+      } else if (holder.volume.find(file) != null) {
+        lose(() -> holder.corrupt(file));
+      }
+    }
+  }
+
   /// The same in a cluster with a name, whose numbers skip at its first change and at each loss.
   static void runWithSkips(Cluster cluster) {
+    withSkips(cluster, Nemesis::run);
+  }
+
+  static void withSkips(Cluster cluster, Consumer<Cluster> script) {
     World world = cluster.world;
     cluster.raft.era = 1;
     cluster.raft.commit(new Command.Found("history " + world.random.nextLong()));
@@ -77,18 +119,18 @@ final class Nemesis {
             }
           }
         });
-    run(cluster);
+    script.accept(cluster);
     assertThat(cluster.progress().snapshot()).isGreaterThan(Skip.SHORTEST);
     assertThat(cluster.raft.truth.layout().view().lostEras()).doesNotContain(0L, cluster.raft.era);
   }
 
   /// Each run leaves out some kinds of fault, so that the others come thicker.
-  private void strike() {
+  private void strike(long sinceNanos) {
     var faults = new ArrayList<>(List.of(Fault.values()));
     faults.removeIf(fault -> fault != Fault.CALM && world.chance(0.4));
     cluster.network.hostility = world.anyOf(List.of(0.0, 0.002, 0.02));
     cluster.raft.hostility = world.anyOf(List.of(0.0, 0.01, 0.05));
-    while (world.nanos() < CHAOS.toNanos()) {
+    while (world.nanos() - sinceNanos < CHAOS.toNanos()) {
       cluster.pass(world.upToMillis(4_000));
       try {
         inject(world.anyOf(faults), world.anyOf(cluster.nodes));

@@ -78,7 +78,7 @@ enum PlantedBug {
     if (this != COLLECTION_RACES_COMMIT || !method.equals(Audit.METHOD)) {
       return null;
     }
-    var live = manifest.state().log().blocks().stream().map(block -> block.id()).toList();
+    var live = manifest.state().kept().blocks().stream().map(block -> block.id()).toList();
     var files = Versioned.read(request, Audit.Request.class).sound();
     var unnamed = files.stream().filter(id -> !live.contains(id)).toList();
     return Versioned.write(new Audit(unnamed, List.of(), 0, manifest.progress().epoch()));

@@ -52,6 +52,9 @@ final class Volume {
   /// The bytes that files may take before the reserve is reached.
   long capacity = Long.MAX_VALUE;
 
+  /// If set, this many bytes are spare whatever the files take.
+  Long fixedSpareBytes;
+
   long usedBytes() {
     return files(Path.of("/")).values().stream().mapToLong(file -> file.bytes.length).sum();
   }
@@ -59,6 +62,9 @@ final class Volume {
   long spareBytes() {
     if (full) {
       return -1;
+    }
+    if (fixedSpareBytes != null) {
+      return fixedSpareBytes;
     }
     return capacity == Long.MAX_VALUE ? capacity : capacity - usedBytes();
   }

@@ -37,6 +37,38 @@ final class DiskFaults {
     Disks.copy(backup, cluster.data(node));
   }
 
+  void lostSpools(Dice dice) throws Exception {
+    clearSuspect(dice);
+    String away = dice.victim(dice.oneOf(cluster.withRole("shard")));
+    List<String> logs = new ArrayList<>(cluster.withRole("log"));
+    logs.remove(away);
+    String holder = dice.victim(dice.oneOf(logs));
+    Path backup = dice.random().nextBoolean() ? backUp(holder) : null;
+    cluster.kill(away);
+    boolean spooled = awaitSpools(away);
+    dice.describe((backup == null ? "empty" : "old") + (spooled ? "" : ", with no spool"));
+    replaceDisks(holder);
+    if (backup != null) {
+      Disks.copy(backup, cluster.data(holder));
+    }
+  }
+
+  /// There are none if the node's groups move first, or it has all the groups or none.
+  private boolean awaitSpools(String away) throws Exception {
+    List<String> gateways = new ArrayList<>(cluster.withRole("gateway"));
+    gateways.remove(away);
+    long deadline = System.nanoTime() + LocalCluster.DEAD_AFTER.multipliedBy(2).toNanos();
+    while (System.nanoTime() - deadline < 0) {
+      Thread.sleep(Nemesis.CALM.dividedBy(4));
+      String warnings =
+          cluster.status(cluster.url(gateways.getFirst())).path("warnings").toString();
+      if (warnings.contains("Spools keep")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void powerLoss(Dice dice, String... nodes) throws Exception {
     cluster.kill(nodes);
     List<VolatileDisk> disks = new ArrayList<>();

@@ -82,7 +82,10 @@ enum Mishap {
   THIN_LINK,
   /// This and the next need root, to mount a disk image.
   HUNG_DISK,
-  FAILING_DISK;
+  FAILING_DISK,
+  /// A shard node stays dead until spools are written for it. Then a log node gets an empty or old
+  /// disk, and the first returns.
+  LOST_SPOOLS;
 
   /// All that this user can inject, apart from those that must be named.
   static List<Mishap> possible() {

@@ -232,6 +232,7 @@ final class Nemesis {
       case DEPUTIES_CUT_OFF -> grey.deputiesCutOff(dice);
       case THIN_LINK -> grey.thinLink(dice);
       case HUNG_DISK, FAILING_DISK -> grey.badDisk(dice, mishap == Mishap.HUNG_DISK);
+      case LOST_SPOOLS -> disks.lostSpools(dice);
       case OVERLOAD -> workload.overload(Duration.ofSeconds(10));
       case FLOOD -> workload.flood();
     }

@@ -25,10 +25,11 @@ import reach.manifest.BlockId;
 import reach.manifest.BlockPage;
 import reach.manifest.Restore;
 import reach.manifest.Slot;
+import reach.manifest.Spool;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
-/// The order of blocks, from the truncation point on.
+/// The order of blocks from the truncation point on, and the [Spool]s before it.
 ///
 /// A block can be committed only within [BlockId#COMMIT_WINDOW_MILLIS] of the catalog time in its
 /// id. An older block is *barred*: it can never be committed, which is what lets a log node delete
@@ -40,7 +41,7 @@ public final class BlockLog {
   /// In place of the snapshot of a block that will never have one.
   static final long REJECTED = 0;
 
-  /// Bounds the catalog's memory while a dead replica pins the log.
+  /// Bounds the catalog's memory. Spools have a bound of their own, of the same size.
   public static final int MAX_BLOCKS = 500_000;
 
   /// What a checkpoint says of the slots. The names are a stored format.
@@ -67,6 +68,7 @@ public final class BlockLog {
 
   private final TreeMap<BlockId, Committed> recentCommits = new TreeMap<>();
   private Slot truncated = new Slot(0, 0);
+  private SpoolTable spools = new SpoolTable();
 
   /// By era, the last snapshot that is no longer in the log. It tells an old replica from a stray.
   private final TreeMap<Long, Long> dropped = new TreeMap<>(Map.of(0L, 0L));
@@ -76,6 +78,20 @@ public final class BlockLog {
 
   long truncated() {
     return truncated.snapshot();
+  }
+
+  /// Nothing is kept of this snapshot or an earlier one, for any group.
+  long keptAfter() {
+    return spools.start().orElse(truncated());
+  }
+
+  /// See [reach.manifest.Spools#floor].
+  long floor(int group) {
+    return spools.floor(group).orElse(truncated());
+  }
+
+  SpoolTable spools() {
+    return spools;
   }
 
   long snapshot() {
@@ -149,10 +165,19 @@ public final class BlockLog {
   private void append(Block block, Slot slot) {
     blocks.add(block);
     slots.add(slot);
+    name(block, slot.snapshot());
+  }
+
+  private void name(Block block, long snapshot) {
     if (block.addsPairs()) {
       live.add(block.id());
     }
-    block.holders().forEach(node -> heldBy(node).add(snapshot()));
+    block.holders().forEach(node -> heldBy(node).add(snapshot));
+  }
+
+  private void unname(Block block, long snapshot) {
+    live.remove(block.id());
+    block.holders().forEach(node -> heldBy(node).remove(snapshot));
   }
 
   private LongSet heldBy(String node) {
@@ -160,7 +185,22 @@ public final class BlockLog {
   }
 
   private Block at(long snapshot) {
-    return blocks.get(Slot.countThrough(slots, snapshot) - 1);
+    return snapshot <= truncated()
+        ? spools.at(snapshot)
+        : blocks.get(Slot.countThrough(slots, snapshot) - 1);
+  }
+
+  private void set(long snapshot, Block block) {
+    if (snapshot <= truncated()) {
+      spools.set(snapshot, block);
+    } else {
+      blocks.set(Slot.countThrough(slots, snapshot) - 1, block);
+    }
+  }
+
+  private boolean hasBlockAt(long snapshot) {
+    int count = Slot.countThrough(slots, snapshot);
+    return count > 0 ? slots.get(count - 1).snapshot() == snapshot : spools.hasOneAt(snapshot);
   }
 
   void advanceTime(long timeMillis) {
@@ -175,24 +215,48 @@ public final class BlockLog {
   void truncate(long through) {
     require(through <= snapshot(), "cannot truncate past the newest snapshot");
     int count = Slot.countThrough(slots, through);
-    // Stopping exactly at an origin would make the log look whole; see Progress#logIsWhole.
+    // Stopping exactly at an origin would make the log look whole; see Restore#isOrigin.
     if (count > 0 && !Restore.isOrigin(slots.get(count - 1).snapshot())) {
-      for (int i = 0; i < count; i++) {
-        noteDropped(slots.get(i));
-        live.remove(blocks.get(i).id());
-        for (String node : blocks.get(i).holders()) {
-          heldBy(node).remove(slots.get(i).snapshot());
-        }
-      }
-      truncated = slots.get(count - 1);
-      blocks.subList(0, count).clear();
-      slots.subList(0, count).clear();
+      dropFirst(count);
     }
+    spools.dropThrough(through).forEach(spool -> unname(spool.block(), spool.through()));
+  }
+
+  private void dropFirst(int count) {
+    for (int i = 0; i < count; i++) {
+      noteDropped(slots.get(i));
+      unname(blocks.get(i), slots.get(i).snapshot());
+    }
+    truncated = slots.get(count - 1);
+    blocks.subList(0, count).clear();
+    slots.subList(0, count).clear();
+  }
+
+  /// Truncates the log through a snapshot, and keeps a block with some groups' slices instead.
+  void spool(long after, long through, List<Integer> groups, Block block) {
+    if (after != truncated() || isBarred(block.id())) {
+      throw new Refusal(Reason.STALE, "the spool is out of date");
+    }
+    if (spools.size() >= MAX_BLOCKS) {
+      throw new Refusal(Reason.OVERLOADED, "the log has no room for more spools");
+    }
+    require(
+        through > after && hasBlockAt(through) && !Restore.isOrigin(through),
+        "a spool cannot end there");
+    require(
+        block.addsPairs() && block.id().bornMillis() <= spools.begunMillis(),
+        "a spool must be begun before it is written");
+    int count = Slot.countThrough(slots, through);
+    long bytes = blocks.subList(0, count).stream().mapToLong(Block::bytes).sum();
+    dropFirst(count);
+    spools.add(new Spool(after, truncated, count, bytes, block), groups);
+    name(block, through);
   }
 
   /// Drops every block, and goes on from the origin of a [Restore].
   void restartAt(long origin) {
     slots.forEach(this::noteDropped);
+    spools.dropThrough(Long.MAX_VALUE);
     blocks.clear();
     slots.clear();
     live.clear();
@@ -206,18 +270,21 @@ public final class BlockLog {
   }
 
   void addHolder(long snapshot, String node) {
-    int index = Slot.countThrough(slots, snapshot) - 1;
-    if (index >= 0 && slots.get(index).snapshot() == snapshot) {
-      blocks.set(index, blocks.get(index).withHolder(node));
+    if (hasBlockAt(snapshot)) {
+      set(snapshot, at(snapshot).withHolder(node));
       heldBy(node).add(snapshot);
     }
   }
 
   void release(String node, long through) {
     for (long snapshot : heldBy(node).longStream().filter(each -> each <= through).toArray()) {
-      blocks.set(Slot.countThrough(slots, snapshot) - 1, at(snapshot).withoutHolder(node));
+      set(snapshot, at(snapshot).withoutHolder(node));
       heldBy(node).remove(snapshot);
     }
+  }
+
+  boolean namesHolder(String node) {
+    return !held.getOrDefault(node, LongSet.of()).isEmpty();
   }
 
   /// The blocks that a node should keep, apart from some, oldest first.
@@ -252,8 +319,8 @@ public final class BlockLog {
     return new Numbering(truncated.era(), Slot.breaks(truncated, slots), skipped, ended);
   }
 
-  /// Returns what writes the log as it is now, but for its [#numbering], whatever changes
-  /// meanwhile.
+  /// Returns what writes the log as it is now, but for its [#numbering] and its spools, whatever
+  /// changes meanwhile.
   Consumer<WireWriter> capture() {
     var copy = new BlockLog();
     copy.truncated = truncated;
@@ -261,6 +328,11 @@ public final class BlockLog {
     copy.blocks.addAll(blocks);
     copy.recentCommits.putAll(recentCommits);
     return copy::write;
+  }
+
+  void readSpools(WireReader in) {
+    spools = SpoolTable.read(in);
+    spools.view().all().forEach(spool -> name(spool.block(), spool.through()));
   }
 
   private void write(WireWriter out) {

@@ -24,14 +24,16 @@ import reach.wire.WireWriter;
 /// The whole manifest as a voter stores it:
 ///
 ///     varint   format version
-///     bytes    the body: [Fields] as length-prefixed JSON, the [BlockLog], the [RequestTables]
+///     bytes    the body: [Fields] as length-prefixed JSON, the [BlockLog], the [RequestTables],
+///              the [SpoolTable]
 ///     4        CRC32C of the body, plus the version from version 3 on
 ///
 /// Version 1, which release 0.3.0 wrote, lacks the request tables. Version 2, of 0.4.0 and 0.5.0,
 /// lacks the fences, the digests' cases and the keys' endings. Version 3, of 0.6.0, lacks the settings of digests and the keys' figures.
-/// Version 4, of format level 7, takes 24 bytes for a figure.
+/// Version 4, of format level 7, takes 24 bytes for a figure. Version 5, of level 8, lacks the spools.
 record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
+  private static final int VERSION_WITHOUT_SPOOLS = 5;
   private static final int VERSION_WITH_NAMED_FIGURES = 4;
   private static final int VERSION_WITHOUT_FENCES = 2;
   private static final int VERSION_WITHOUT_REQUESTS = 1;
@@ -66,14 +68,17 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
 
   /// Returns what encodes the log and the tables as they are now, whatever changes meanwhile.
   Supplier<byte[]> capture() {
-    int version =
-        fields.view().level() >= FormatLevel.SECOND ? VERSION : VERSION_WITH_NAMED_FIGURES;
+    int version = versionAt(fields.view().level());
+    SpoolTable spools = log.spools().copy();
     Consumer<WireWriter> tables =
         log.capture().andThen(requests.capture(figuresIn(version, fields)));
     return () -> {
       var body = new WireWriter();
       body.writeBytes(Json.write(fields));
       tables.accept(body);
+      if (version > VERSION_WITHOUT_SPOOLS) {
+        spools.write(body);
+      }
       byte[] bytes = body.toBytes();
       var out = new WireWriter(bytes.length + 32);
       out.writeVarint(version);
@@ -96,17 +101,28 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
     }
     var body = new WireReader(bytes);
     Fields fields = Json.read(body.readBytes(), Fields.class);
-    return new ManifestCheckpoint(
-        fields,
+    BlockLog log =
         BlockLog.read(
-            body, Objects.requireNonNullElse(fields.numbering(), BlockLog.Numbering.PLAIN)),
+            body, Objects.requireNonNullElse(fields.numbering(), BlockLog.Numbering.PLAIN));
+    RequestTables requests =
         version == VERSION_WITHOUT_REQUESTS
             ? new RequestTables()
             : RequestTables.read(
                 body,
                 version > VERSION_WITHOUT_FENCES,
                 figuresIn(version, fields),
-                fields.digests()));
+                fields.digests());
+    if (version > VERSION_WITHOUT_SPOOLS) {
+      log.readSpools(body);
+    }
+    return new ManifestCheckpoint(fields, log, requests);
+  }
+
+  private static int versionAt(int level) {
+    if (level >= FormatLevel.THIRD) {
+      return VERSION;
+    }
+    return level >= FormatLevel.SECOND ? VERSION_WITHOUT_SPOOLS : VERSION_WITH_NAMED_FIGURES;
   }
 
   private static KeyTable.Figures figuresIn(int version, Fields fields) {

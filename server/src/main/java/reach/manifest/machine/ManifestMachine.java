@@ -50,6 +50,8 @@ import reach.manifest.Progress;
 import reach.manifest.Restore;
 import reach.manifest.Skip;
 import reach.manifest.Slot;
+import reach.manifest.Spool;
+import reach.manifest.Spools;
 import reach.manifest.Token;
 import reach.manifest.Verdict;
 import reach.manifest.View;
@@ -71,21 +73,39 @@ public final class ManifestMachine implements StateMachine {
       Layout layout,
       Map<String, Long> boots,
       BlockPage log,
+      Spools spools,
       Map<String, Long> householdLimits,
       Map<String, Integer> levels) {
-    /// With no node's level known.
+    /// With no spool, and no node's level known.
     public State(
         Progress progress,
         Layout layout,
         Map<String, Long> boots,
         BlockPage log,
         Map<String, Long> householdLimits) {
-      this(progress, layout, boots, log, householdLimits, Map.of());
+      this(progress, layout, boots, log, Spools.NONE, householdLimits, Map.of());
     }
 
     /// With no limit known.
     public State(Progress progress, Layout layout, Map<String, Long> boots, BlockPage log) {
       this(progress, layout, boots, log, Map.of());
+    }
+
+    /// See [Spools#floor].
+    public long floor(int group) {
+      return spools.floor(group, progress.truncated());
+    }
+
+    /// Every block that log nodes must keep: the spools' and then the log's.
+    public BlockPage kept() {
+      return spools.all().isEmpty()
+          ? log
+          : new BlockPage(
+              progress.keptAfter(),
+              log.newest(),
+              Stream.concat(spools.all().stream().map(Spool::block), log.blocks().stream())
+                  .toList(),
+              Stream.concat(spools.all().stream().map(Spool::last), log.slots().stream()).toList());
     }
   }
 
@@ -97,7 +117,8 @@ public final class ManifestMachine implements StateMachine {
       @Nullable DigestSettings digests,
       @Nullable Expiry expiry,
       @Nullable List<String> signs,
-      @Nullable BackupPlaces backupPlaces) {
+      @Nullable BackupPlaces backupPlaces,
+      @Nullable Spool spool) {
     static final Result NONE = of(0);
 
     Result(
@@ -107,7 +128,7 @@ public final class ManifestMachine implements StateMachine {
         @Nullable DigestSettings digests,
         @Nullable Expiry expiry,
         @Nullable List<String> signs) {
-      this(number, verdicts, load, digests, expiry, signs, null);
+      this(number, verdicts, load, digests, expiry, signs, null, null);
     }
 
     Result(long number, List<Verdict> verdicts, @Nullable LoadContents load) {
@@ -333,6 +354,7 @@ public final class ManifestMachine implements StateMachine {
             result.expiry(),
             result.signs(),
             result.backupPlaces(),
+            result.spool(),
             progress(),
             timeline.specs(),
             unusedThrough,
@@ -383,14 +405,7 @@ public final class ManifestMachine implements StateMachine {
         return Result.of(requests.keys().note(key, figure));
       }
       case Command.Commit(Block block, var asked, var writtenOn, var writtenIn) -> {
-        // A node counts as drained once no committed block names it, and may then have been
-        // emptied.
-        boolean misplaced =
-            (strict && block.holders().stream().anyMatch(layout::isDraining))
-                || (writtenOn != null && layout.view().hasEndedADrainSince(writtenOn))
-                || (writtenIn != null && hasBootedSince(block.holders(), writtenIn))
-                || (layout.view().level() >= FormatLevel.THIRD
-                    && !layout.spansQuorum(Role.LOG, block.holders()));
+        boolean misplaced = isMisplaced(block, writtenOn, writtenIn, strict);
         return commit(block, asked == null ? List.of() : asked, misplaced, strict);
       }
       case Command.Judge(ChangeRequest request) -> {
@@ -485,6 +500,15 @@ public final class ManifestMachine implements StateMachine {
         expectEpoch(decidedOn);
         log.truncate(through);
       }
+      case Command.BeginSpool() -> {
+        require(layout.view().level() >= FormatLevel.THIRD, "spools need format level 9");
+        log.spools().begin(timeline.timeMillis());
+      }
+      case Command.CommitSpool spool -> commitSpool(spool);
+      case Command.FindSpool(int group, long after) -> {
+        Spool spool = log.spools().following(group, after).orElse(null);
+        return new Result(log.floor(group), List.of(), null, null, null, null, null, spool);
+      }
       case Command.Place(long decidedOn, var moves) -> {
         expectEpoch(decidedOn);
         change(ViewChanges.place(layout.view(), moves));
@@ -548,7 +572,7 @@ public final class ManifestMachine implements StateMachine {
             1 + candidates.stream().map(backupFolders::contains).toList().indexOf(true));
       }
       case Command.ReadBackupPlaces() -> {
-        return new Result(0, List.of(), null, null, null, null, backupPlaces);
+        return new Result(0, List.of(), null, null, null, null, backupPlaces, null);
       }
       case Command.NoteBackupPlace(var place) -> backupPlaces = backupPlaces.afterBackup(place);
       case Command.NoteErasuresSaved(long run, var saved) ->
@@ -613,11 +637,28 @@ public final class ManifestMachine implements StateMachine {
   private void forget(@Nullable Long decidedOn, String node) {
     View next = ViewChanges.forget(layout, decidedOn, node);
     if (next.placements().stream().anyMatch(placement -> placement.keepers().contains(node))
-        || log.page(0, Integer.MAX_VALUE).blocks().stream()
-            .anyMatch(block -> block.holders().contains(node))) {
+        || log.namesHolder(node)) {
       throw ViewChanges.notDrained(node);
     }
     change(next);
+  }
+
+  /// A node counts as drained once no committed block names it, and may then have been emptied.
+  private boolean isMisplaced(
+      Block block, @Nullable Long writtenOn, @Nullable Long writtenIn, boolean strict) {
+    return (strict && block.holders().stream().anyMatch(layout::isDraining))
+        || (writtenOn != null && layout.view().hasEndedADrainSince(writtenOn))
+        || (writtenIn != null && hasBootedSince(block.holders(), writtenIn))
+        || (layout.view().level() >= FormatLevel.THIRD
+            && !layout.spansQuorum(Role.LOG, block.holders()));
+  }
+
+  private void commitSpool(Command.CommitSpool spool) {
+    expectEpoch(spool.epoch());
+    if (isMisplaced(spool.block(), spool.viewVersion(), spool.epoch(), true)) {
+      throw new Refusal(Reason.STALE, "the spool is on the wrong log nodes");
+    }
+    log.spool(spool.after(), spool.through(), spool.groups(), spool.block());
   }
 
   private boolean hasBootedSince(List<String> nodes, long earlierEpoch) {
@@ -835,7 +876,12 @@ public final class ManifestMachine implements StateMachine {
 
   public synchronized Progress progress() {
     return new Progress(
-        log.snapshot(), timeline.horizon(), log.truncated(), timeline.timeMillis(), epoch);
+        log.snapshot(),
+        timeline.horizon(),
+        log.truncated(),
+        timeline.timeMillis(),
+        epoch,
+        log.keptAfter());
   }
 
   public synchronized Expiry expiry() {
@@ -860,6 +906,7 @@ public final class ManifestMachine implements StateMachine {
         layout,
         Map.copyOf(boots),
         log.page(0, Integer.MAX_VALUE),
+        log.spools().view(),
         Map.copyOf(householdLimits),
         Map.copyOf(levels));
   }
@@ -883,7 +930,10 @@ public final class ManifestMachine implements StateMachine {
   /// @param cleanThrough no store holds pairs that were erased at or before this snapshot
   /// @param oldestBlockMillis no log node holds a block that was born before this time
   public synchronized long newlyPurged(long cleanThrough, long oldestBlockMillis) {
-    return requests.erasures().newestCovered(cleanThrough, oldestBlockMillis);
+    // A spool holds pairs that are older than it is.
+    return oldestBlockMillis <= log.spools().begunMillis()
+        ? 0
+        : requests.erasures().newestCovered(cleanThrough, oldestBlockMillis);
   }
 
   /// The newest snapshot that a command on this voter has shown.

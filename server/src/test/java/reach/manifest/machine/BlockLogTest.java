@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.manifest.client.BlockPace;
 
 class BlockLogTest {
+  private static final List<String> HOLDERS = List.of("n0", "n1", "n2");
+  private static final long SPOOL_MILLIS = 10_000;
+  private static final int BLOCKS_A_SPOOL = 160;
+
   @Test
   void smallBatchesAreTakenForHoursWhileAReplicaIsDown() {
     commitFor(new BlockLog(), Duration.ofHours(10), 4);
@@ -20,14 +23,28 @@ class BlockLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the catalog keeps at most 500,000 blocks, however small they are",
-      withExceptions = Refusal.class)
   void smallBatchesAreTakenUntilTheDisksFillWhileAReplicaIsDown() {
-    commitFor(new BlockLog(), Duration.ofDays(1), 4);
+    var log = new BlockLog();
+    long blocks = 0;
+    for (long millis = 0; millis < Duration.ofDays(1).toMillis(); millis += SPOOL_MILLIS) {
+      log.advanceTime(millis);
+      long after = log.snapshot();
+      for (int left = BLOCKS_A_SPOOL; left > 0; left--) {
+        var block = new Block(new BlockId(millis, blocks++), 1, 100, HOLDERS);
+        assertThat(log.earlierFate(block).isEmpty()).isTrue();
+        log.commit(block, 0);
+      }
+      log.spools().begin(millis);
+      var spool = new Block(new BlockId(millis, -1), 1, 100, HOLDERS);
+      log.spool(after, log.snapshot(), List.of(0), spool);
+    }
+
+    assertThat(log.truncated()).isEqualTo(blocks).isGreaterThan(BlockLog.MAX_BLOCKS);
+    assertThat(log.floor(0)).isZero();
+    assertThat(log.spools().size()).isLessThan(BlockLog.MAX_BLOCKS / 50);
   }
 
-  /// A limit, which bounds the voters' memory. A day of such blocks takes under 3 GB of disk.
+  /// A limit, which bounds the voters' memory while no spool can be written.
   @Test
   void theLogRefusesBatchesAtItsBoundOfBlocksAndKeepsThoseThatItHas() {
     var log = new BlockLog();
@@ -40,13 +57,12 @@ class BlockLogTest {
 
   /// Each gateway makes blocks as often as it may.
   private static void commitFor(BlockLog log, Duration outage, int gateways) {
-    List<String> holders = List.of("n0", "n1", "n2");
     int blocks = 0;
     for (long millis = 0;
         millis < outage.toMillis();
         millis += BlockPace.of(gateways, blocks).toMillis()) {
       for (int gateway = 0; gateway < gateways; gateway++) {
-        var block = new Block(new BlockId(0, blocks++), 1, 100, holders);
+        var block = new Block(new BlockId(0, blocks++), 1, 100, HOLDERS);
         assertThat(log.earlierFate(block)).isEmpty();
         log.commit(block, 0);
       }

@@ -86,7 +86,7 @@ class RestoreTest {
   void noSnapshotOfTheOldClusterOrOfAPartOfTheBackupCanBePinned() {
     Outcome begun = apply(begin("a", ORIGIN + 815));
     assertThat(begun.specs()).containsExactly(new ManifestReader.ActiveSpec(3, 2 * ORIGIN, SPEC));
-    assertThat(begun.progress().logIsWhole()).isTrue();
+    assertThat(Restore.isOrigin(begun.progress().truncated())).isTrue();
     apply(new Command.Tick(0, 1_000, 5));
     assertThat(commitPart(2 * ORIGIN).number()).isEqualTo(2 * ORIGIN + 1);
     apply(new Command.FinishRestore(2 * ORIGIN));
@@ -137,13 +137,14 @@ class RestoreTest {
     Progress begun = beginInNamedCluster("a");
     assertThat(begun.truncated()).isEqualTo(view().restore().origin());
     assertThat(begun.snapshot()).isGreaterThanOrEqualTo(begun.truncated() + Skip.SHORTEST);
-    assertThat(begun.logIsWhole()).isTrue();
+    assertThat(Restore.isOrigin(begun.truncated())).isTrue();
 
     long part = commitPart(begun.truncated()).number();
     assertThat(part).isEqualTo(begun.snapshot() + 1);
     assertThat(machine.page(begun.truncated()).slots())
         .containsExactly(new Slot(begun.snapshot(), 7), new Slot(part, 7));
-    assertThat(apply(new Command.Truncate(0, part)).progress().logIsWhole()).isFalse();
+    assertThat(Restore.isOrigin(apply(new Command.Truncate(0, part)).progress().truncated()))
+        .isFalse();
   }
 
   @Test
@@ -164,7 +165,7 @@ class RestoreTest {
     long part = commitPart(origin).number();
     Progress next = apply(begin("b", 700)).progress();
     assertThat(next.truncated()).isGreaterThan(part);
-    assertThat(next.logIsWhole()).isTrue();
+    assertThat(Restore.isOrigin(next.truncated())).isTrue();
     assertThat(commitPart(origin).refused()).isEqualTo(Reason.CONFLICT);
     assertThat(apply(new Command.FindSlot(new Slot(part, 7))).number()).as("no stray").isOne();
     assertThat(commitPart(next.truncated()).number()).isEqualTo(next.snapshot() + 1);

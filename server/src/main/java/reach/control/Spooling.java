@@ -1,0 +1,113 @@
+package reach.control;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.base.Deadline;
+import reach.cluster.Member;
+import reach.cluster.Role;
+import reach.log.SpoolOrder;
+import reach.manifest.Block;
+import reach.manifest.BlockPage;
+import reach.runtime.Host;
+import reach.runtime.Timing;
+import reach.runtime.Versioned;
+import reach.wire.FormatLevel;
+
+/// Keeps a replica that is missing or far behind from holding the whole log, by having the old
+/// blocks replaced by [spools][reach.manifest.Spool] for its group. Log nodes take turns to write
+/// them, one at a time.
+final class Spooling {
+  private static final Logger LOG = LoggerFactory.getLogger(Spooling.class);
+
+  /// A replica that keeps up has flushed a block of this age.
+  private static final long FLUSHED_MILLIS = 10_000;
+
+  /// Spools are written once a block is this old, so each order takes in ten seconds or more.
+  private static final long DUE_MILLIS = 2 * FLUSHED_MILLIS;
+
+  /// A spool for every group saves no disk. It is written only to shorten a log of this many
+  /// blocks.
+  private static final int MANY_BLOCKS = 10_000;
+
+  private final Host host;
+  private CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
+  private Deadline nextWarning;
+  private int orders;
+
+  Spooling(Host host) {
+    this.host = host;
+    nextWarning = host.scheduler().after(Timing.LOG_PERIOD);
+  }
+
+  /// Sends an order if one is due, and does not wait for it.
+  void update(Observation observation) {
+    if (!writing.isDone()) {
+      return;
+    }
+    if (writing.isCompletedExceptionally() && nextWarning.passed()) {
+      nextWarning = host.scheduler().after(Timing.LOG_PERIOD);
+      LOG.info("A spool will be tried again: {}", writing.exceptionNow().toString());
+    }
+    writing = CompletableFuture.completedFuture(null);
+    List<Member> writers =
+        observation.layout().ring(Role.LOG).stream()
+            .filter(node -> observation.keepsBlocks(node.name()))
+            .toList();
+    if (!writers.isEmpty()) {
+      plan(observation)
+          .ifPresent(order -> send(order, writers.get(Math.floorMod(orders++, writers.size()))));
+    }
+  }
+
+  private void send(SpoolOrder order, Member writer) {
+    Deadline deadline = host.scheduler().after(Timing.STEP_TIMEOUT);
+    writing =
+        host.transport().call(writer.rpc(), SpoolOrder.METHOD, Versioned.write(order), deadline);
+  }
+
+  /// There is none while some group has no verified copy of the old blocks. So no change rests on
+  /// spools alone, which voters that are restored from old disks would take for garbage.
+  static Optional<SpoolOrder> plan(Observation observation) {
+    BlockPage log = observation.manifest().log();
+    long now = observation.progress().timeMillis();
+    if (observation.layout().view().level() < FormatLevel.THIRD
+        || lastBornBy(now - DUE_MILLIS, log) == log.after()) {
+      return Optional.empty();
+    }
+    long through = lastBornBy(now - FLUSHED_MILLIS, log);
+    List<Integer> behind =
+        observation
+            .groups()
+            .filter(group -> Truncation.coveredThrough(observation, group) < through)
+            .boxed()
+            .toList();
+    boolean saves =
+        behind.size() < observation.groups().count() || log.blocks().size() >= MANY_BLOCKS;
+    boolean copied =
+        behind.stream()
+            .allMatch(
+                group ->
+                    observation.copies(group).stream().anyMatch(copy -> copy.flushed() >= through));
+    return !behind.isEmpty() && saves && copied
+        ? Optional.of(new SpoolOrder(observation.progress().epoch(), through, behind))
+        : Optional.empty();
+  }
+
+  /// The last snapshot before the first block that was born later. Empty blocks have no age.
+  private static long lastBornBy(long millis, BlockPage log) {
+    long last = log.after();
+    for (int i = 0; i < log.blocks().size(); i++) {
+      Block block = log.blocks().get(i);
+      if (block.addsPairs()) {
+        if (block.id().bornMillis() > millis) {
+          break;
+        }
+        last = log.snapshotAt(i);
+      }
+    }
+    return last;
+  }
+}

@@ -1,0 +1,91 @@
+package reach.log;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import reach.base.Deadline;
+import reach.base.Refusal;
+import reach.manifest.Block;
+import reach.runtime.Host;
+
+/// Reads and caches a whole band of some blocks at a time: from this node's disk if it can, and
+/// otherwise from the holders, many blocks a call.
+final class BandReader {
+  private static final int FETCHERS = 16;
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Host host;
+  private final BlockFiles files;
+  private final BlockFetcher fetcher;
+  private final Bands bands;
+  private final BandCache cache = new BandCache();
+  private final Executor fetchThreads;
+
+  BandReader(Host host, BlockFiles files, BlockFetcher fetcher) {
+    this.host = host;
+    this.files = files;
+    this.fetcher = fetcher;
+    bands = Bands.of(host.config());
+    fetchThreads = host.scheduler().pool("log-fetch", FETCHERS);
+  }
+
+  /// Runs something that waits for another node.
+  void inBackground(Runnable task) {
+    fetchThreads.execute(task);
+  }
+
+  /// For each block, its shared part and the slices of the band's groups.
+  List<CompletableFuture<BlockParts>> gather(List<Block> blocks, int band) {
+    var slices = new ArrayList<CompletableFuture<BlockParts>>();
+    var noPairs = BlockParts.of(new byte[bands.end(band) - bands.first(band)][0]);
+    var missed = new ArrayList<Block>();
+    for (Block block : blocks) {
+      slices.add(
+          block.addsPairs()
+              ? cache.get(new BandCache.Key(block.id(), band), () -> missed.add(block))
+              : CompletableFuture.completedFuture(noPairs));
+    }
+    var toFetch = new LinkedHashMap<List<String>, List<Block>>();
+    for (Block block : missed) {
+      if (!readHere(block, band)) {
+        var sameHolders = block.holders().stream().sorted().toList();
+        toFetch.computeIfAbsent(sameHolders, _ -> new ArrayList<>()).add(block);
+      }
+    }
+    Deadline deadline = host.scheduler().afterStall(FETCH_TIMEOUT);
+    toFetch.values().forEach(some -> fetchThreads.execute(() -> fetch(some, band, deadline)));
+    return slices;
+  }
+
+  /// Fills the cache from this node's disk, and says whether it could.
+  private boolean readHere(Block block, int band) {
+    if (!block.holders().contains(host.name())) {
+      return false;
+    }
+    try {
+      BlockParts parts = files.parts(block, bands.first(band), bands.end(band));
+      cache.fill(new BandCache.Key(block.id(), band), parts);
+      return true;
+    } catch (Refusal lostOrDamaged) {
+      return false;
+    }
+  }
+
+  private void fetch(List<Block> blocks, int band, Deadline deadline) {
+    try {
+      var read = fetcher.read(new SliceRead(blocks, bands.first(band), bands.end(band)), deadline);
+      for (int i = 0; i < blocks.size(); i++) {
+        cache.fill(new BandCache.Key(blocks.get(i).id(), band), read.get(i));
+      }
+    } catch (RuntimeException failure) {
+      if (blocks.size() > 1 && !deadline.passed()) {
+        // No holder has them all, but each may still be on one.
+        fetch(blocks.subList(0, 1), band, deadline);
+      }
+      blocks.forEach(block -> cache.fail(new BandCache.Key(block.id(), band), failure));
+    }
+  }
+}

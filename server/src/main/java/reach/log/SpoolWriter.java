@@ -1,0 +1,119 @@
+package reach.log;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.manifest.Block;
+import reach.manifest.BlockId;
+import reach.manifest.BlockPage;
+import reach.manifest.Command;
+import reach.manifest.Progress;
+import reach.manifest.Slot;
+import reach.manifest.client.ManifestClient;
+import reach.rpc.StallClock;
+import reach.runtime.Host;
+import reach.runtime.Timing;
+
+/// Carries out a [SpoolOrder]. Each spool is synced on a quorum of log nodes before the commit that
+/// drops its blocks, so a crash leaves only garbage, which the audits delete.
+final class SpoolWriter {
+  /// No further spool is begun after this, so that the next order can go to another node.
+  private static final Duration TURN = Duration.ofSeconds(5);
+
+  /// A spool, and the last snapshot in it.
+  private record Gathered(SpoolFormat spool, long through) {}
+
+  private final Host host;
+  private final ManifestClient manifest;
+  private final BandReader reader;
+  private final BlockPlacer placer;
+  private final Bands bands;
+
+  SpoolWriter(Host host, ManifestClient manifest, BandReader reader) {
+    this.host = host;
+    this.manifest = manifest;
+    this.reader = reader;
+    placer = new BlockPlacer(host, manifest);
+    bands = Bands.of(host.config());
+  }
+
+  void write(SpoolOrder order, Deadline deadline) {
+    Deadline turn = host.scheduler().after(TURN);
+    Progress begun = manifest.submit(new Command.BeginSpool(), deadline).progress();
+    long after = begun.truncated();
+    while (after < order.through() && !turn.passed()) {
+      Gathered next = gather(after, order, deadline);
+      long viewVersion = manifest.layout().view().version();
+      var id = new BlockId(begun.timeMillis(), host.scheduler().randomLong());
+      Block block = placer.store(id, next.spool.toParts(bands.groups()), deadline);
+      manifest.submit(
+          new Command.CommitSpool(
+              order.epoch(), viewVersion, after, next.through, order.groups(), block),
+          deadline);
+      after = next.through;
+    }
+  }
+
+  /// As much as one reply to a replica should carry, or one block if that has more.
+  private Gathered gather(long after, SpoolOrder order, Deadline deadline) {
+    BlockPage page = pageAfter(after, order, deadline);
+    Slot next = page.slots().getFirst();
+    var spool = new SpoolFormat(next, order.groups());
+    long through = after;
+    while (page.slots().getFirst().equals(next)) {
+      for (BlockParts block : read(page, order.groups(), deadline)) {
+        if (through > after && spool.bytes() + block.bytes() > SliceServer.REPLY_BYTES) {
+          return new Gathered(spool, through);
+        }
+        spool.add(block);
+        through = next.snapshot();
+        next = next.next();
+      }
+      if (through >= order.through()) {
+        break;
+      }
+      page = through < page.last() ? page.from(through) : pageAfter(through, order, deadline);
+    }
+    return new Gathered(spool, through);
+  }
+
+  /// Some of the ordered blocks that directly follow a snapshot.
+  private BlockPage pageAfter(long after, SpoolOrder order, Deadline deadline) {
+    BlockPage page = manifest.page(after, StallClock.within(deadline, Timing.BRIEF_TIMEOUT));
+    int ordered = page.countThrough(order.through());
+    if (page.after() != after || ordered == 0) {
+      throw new Refusal(Reason.UNAVAILABLE, "the log has no block after snapshot " + after);
+    }
+    return page.from(after, ordered);
+  }
+
+  /// The parts of a page's first blocks, with only these groups' slices.
+  private List<BlockParts> read(BlockPage page, List<Integer> groups, Deadline deadline) {
+    List<Integer> needed = groups.stream().map(bands::bandOf).distinct().toList();
+    long limit = SliceServer.REPLY_BYTES * bands.count() / needed.size();
+    List<Block> blocks = page.unbroken(Math.min(SliceServer.MAX_SPAN_BYTES, limit));
+    var byBand = new TreeMap<Integer, List<CompletableFuture<BlockParts>>>();
+    needed.forEach(band -> byBand.put(band, reader.gather(blocks, band)));
+    var read = new ArrayList<BlockParts>();
+    for (int i = 0; i < blocks.size(); i++) {
+      byte[] shared = {};
+      var slices = new ArrayList<byte[]>();
+      for (int group : groups) {
+        int band = bands.bandOf(group);
+        var coming = requireNonNull(byBand.get(band)).get(i);
+        BlockParts parts = host.scheduler().get(coming, deadline, "a block's holders");
+        shared = parts.shared();
+        slices.add(parts.slices()[group - bands.first(band)]);
+      }
+      read.add(new BlockParts(shared, slices.toArray(byte[][]::new)));
+    }
+    return read;
+  }
+}

@@ -1,0 +1,222 @@
+package reach.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import reach.manifest.Block;
+import reach.manifest.Command;
+import reach.manifest.Spool;
+import reach.sim.Cluster.Shape;
+import reach.wire.FormatLevel;
+
+/// A replica stays away, and its group cannot move. The options of [SimulationTest] apply, and
+/// `-Dsim.spool.seeds=300` runs more seeds.
+class SpoolTest {
+  /// n0-n2 vote, n0-n4 keep blocks, and n5-n10 keep two groups, in three racks.
+  private static final Shape APART = new Shape(11, 3, 5, 6, 1, 2, 3);
+
+  /// Most nodes keep both blocks and replicas.
+  private static final Shape MIXED = new Shape(8, 3, 7, 6, 2, 4, 4);
+
+  @BeforeEach
+  void allowSpools() {
+    FormatLevel.learn(FormatLevel.THIRD);
+  }
+
+  /// Runs a script once there are spools for a dead holder of group 0.
+  private static void play(BiConsumer<Cluster, SimNode> script) {
+    ScenarioTest.play(
+        APART,
+        cluster -> {
+          SimNode dead = killWithNoSuccessor(cluster);
+          cluster.await("spools", () -> spools(cluster).size() >= 2);
+          script.accept(cluster, dead);
+          cluster.nodes.stream().filter(node -> !node.isAlive()).forEach(SimNode::start);
+          cluster.awaitHealthy();
+        });
+  }
+
+  /// The other group's nodes are left with room for no copy, and yet are not full.
+  private static SimNode killWithNoSuccessor(Cluster cluster) {
+    cluster.holders(1).forEach(node -> node.volume.fixedSpareBytes = 1L);
+    SimNode dead = cluster.holders(0).getFirst();
+    dead.kill();
+    return dead;
+  }
+
+  private static List<Spool> spools(Cluster cluster) {
+    return cluster.raft.truth.state().spools().all();
+  }
+
+  private static Path fileOf(Block block) {
+    return SimNode.LOG.resolve(block.id().toString());
+  }
+
+  private static int copiesMade(Cluster cluster) {
+    return cluster.nodes.stream().mapToInt(node -> node.offers).sum();
+  }
+
+  @Test
+  void theLogStaysLevelAndTheReplicaCatchesUpFromItsOwnDisk() {
+    play(
+        (cluster, dead) -> {
+          int refused = cluster.clients.refused;
+          for (int turn = 0; turn < 60; turn++) {
+            cluster.passSeconds(5);
+            Block oldest = cluster.raft.truth.state().log().blocks().getFirst();
+            assertThat(cluster.progress().timeMillis() - oldest.id().bornMillis())
+                .isLessThan(25_000);
+          }
+          assertThat(cluster.clients.refused).isEqualTo(refused);
+          assertThat(cluster.raft.truth.state().spools().floors()).containsOnlyKeys(0);
+          assertThat(cluster.status().warnings()).anyMatch(each -> each.startsWith("Spools keep"));
+          List<Path> files = spools(cluster).stream().map(each -> fileOf(each.block())).toList();
+
+          dead.start();
+          cluster.awaitHealthy();
+          assertThat(cluster.holders(0)).contains(dead);
+          assertThat(copiesMade(cluster)).isZero();
+          cluster.await(
+              "the deletion of the spools",
+              () ->
+                  cluster.nodes.stream()
+                      .allMatch(node -> files.stream().allMatch(f -> node.volume.find(f) == null)));
+        });
+  }
+
+  @Test
+  void theGroupSurvivesTheLossOfItsOtherReplicasAndOfTwoCopiesOfASpool() {
+    play(
+        (cluster, _) -> {
+          var holders = cluster.named(spools(cluster).getFirst().block().holders());
+          holders.subList(0, 2).forEach(node -> node.replaceDisk(new Volume()));
+          cluster.holders(0).subList(1, 3).forEach(node -> node.replaceDisk(new Volume()));
+        });
+  }
+
+  @Test
+  void aReplicaCopiesAPeerIfEveryCopyOfItsSpoolIsDamaged() {
+    play(
+        (cluster, dead) -> {
+          Block block = spools(cluster).getFirst().block();
+          cluster.named(block.holders()).forEach(node -> node.flipBit(fileOf(block)));
+          dead.start();
+          cluster.awaitHealthy();
+          assertThat(copiesMade(cluster)).isPositive();
+        });
+  }
+
+  @Test
+  void spoolsAreCopiedAwayFromADeadLogNodeAndFromADrainingOne() {
+    play(
+        (cluster, _) -> {
+          SimNode dead = cluster.node("n3");
+          SimNode draining = cluster.node("n4");
+          cluster.await(
+              "a spool on each", () -> hasSpool(cluster, dead) && hasSpool(cluster, draining));
+          Operator.drain(cluster, draining);
+          dead.kill();
+          cluster.await("the drain", () -> cluster.status().nodes().get(4).drained());
+          for (Spool spool : spools(cluster)) {
+            assertThat(cluster.voters())
+                .allMatch(node -> node.volume.isDurable(fileOf(spool.block())));
+          }
+        });
+  }
+
+  private static boolean hasSpool(Cluster cluster, SimNode node) {
+    return spools(cluster).stream().anyMatch(each -> each.block().holders().contains("" + node));
+  }
+
+  @Test
+  void anOldReplicaOfAGroupThatTheSpoolsLackCopiesAPeer() {
+    play(
+        (cluster, _) -> {
+          SimNode other = cluster.holders(1).getFirst();
+          Volume old = other.volume.durablePart();
+          long then = cluster.progress().snapshot();
+          cluster.await("more spools", () -> cluster.progress().truncated() > then);
+          other.volume.fixedSpareBytes = null;
+          other.replaceDisk(old);
+          other.start();
+          cluster.await("its copy", () -> other.durableSnapshot(1) > then);
+        });
+  }
+
+  @Test
+  void aSpoolIsRefusedIfAReplicaOfAnotherGroupWasWipedMeanwhile() {
+    play(
+        (cluster, _) -> {
+          cluster.raft.holding = Command.CommitSpool.class::isInstance;
+          cluster.await("a held spool", () -> cluster.raft.heldCommands() > 0);
+          SimNode other = cluster.holders(1).getFirst();
+          other.volume.fixedSpareBytes = null;
+          long boot = cluster.raft.truth.state().boots().get("" + other);
+          other.replaceDisk(new Volume());
+          other.start();
+          cluster.await(
+              "its boot", () -> cluster.raft.truth.state().boots().get("" + other) > boot);
+          long truncated = cluster.progress().truncated();
+          cluster.raft.holding = _ -> false;
+          cluster.raft.release();
+          assertThat(cluster.progress().truncated()).isEqualTo(truncated);
+        });
+  }
+
+  @Test
+  void aReplicaThatNeverRanIsBuiltFromSpoolsAlone() {
+    Cluster.simulate(
+        1,
+        APART,
+        PlantedBug.NONE,
+        cluster -> {
+          cluster.raft.commit(new Command.Found("new"));
+          killWithNoSuccessor(cluster);
+          cluster.await("spools", () -> spools(cluster).size() >= 2);
+          cluster.holders(0).forEach(node -> node.replaceDisk(new Volume()));
+          cluster.holders(0).forEach(SimNode::start);
+          cluster.demandProgress();
+        });
+  }
+
+  /// [Corrections] looks for spools of erased pairs, committed or not.
+  @Test
+  void anErasureIsPurgedOnlyOnceNoSpoolOfItIsLeft() {
+    play(
+        (cluster, dead) -> {
+          var corrections = new Corrections(cluster);
+          cluster.await("an erasure", () -> corrections.newestErasure > 0);
+          long erasure = corrections.newestErasure;
+          cluster.raft.holding = Command.CommitSpool.class::isInstance;
+          cluster.passSeconds(100);
+          dead.start();
+          cluster.await("the purge", () -> corrections.purgedThrough >= erasure);
+          cluster.raft.holding = _ -> false;
+        });
+  }
+
+  @Test
+  void randomFaultsBreakNoPromiseAmongSpoolsErasuresAndLoads() {
+    runSeeds(
+        cluster -> {
+          var corrections = new Corrections(cluster);
+          Nemesis.runWithSpools(cluster);
+          long erasure = corrections.newestErasure;
+          cluster.await("the purge", () -> corrections.purgedThrough >= erasure);
+        });
+  }
+
+  @Test
+  void randomFaultsBreakNoPromiseWhenSpoolsMeetErasAndSkips() {
+    runSeeds(cluster -> Nemesis.withSkips(cluster, Nemesis::runWithSpools));
+  }
+
+  private static void runSeeds(Consumer<Cluster> script) {
+    SimulationTest.runSeeds(MIXED, Long.getLong("sim.spool.seeds", 3), script);
+  }
+}
