@@ -36,3 +36,10 @@ write("exports/kestrel.csv", pairs(audiences("kestrel/outdoors", households[110_
 write("owners.txt", dice.sample(households, 20_000))
 write("tuesday/acme.csv", pairs(audiences("acme/auto", households[10_000:100_000])))
 write("opt-outs.txt", dice.sample(households, 2_000))
+
+# Leads are common in a few segments, as a real list's are.
+rows = [line.split(",") for name in ("zenith", "kestrel") for line in pathlib.Path(f"exports/{name}.csv").read_text().split()[1:]]
+keen = [household for segment, household in rows if segment.endswith(("/7", "/12", "/20", "/33"))]
+write("leads.txt", sorted({*dice.sample(keen, 4_000), *dice.sample(households, 1_000)}))
+sold = [f"{provider}/{number}" for provider in ("acme/auto", "zenith/family", "kestrel/outdoors") for number in range(1, 201)]
+write("prices.csv", ["segment,cpm", *(f"{segment},{dice.uniform(0.5, 4):.2f}" for segment in sold)])

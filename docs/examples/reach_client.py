@@ -182,15 +182,20 @@ class Reach:
             yield from page["segments"]
             query.update(after=page.get("next"), snapshot=page["snapshot"], cluster=page["cluster"])
 
+    def like(self, seed, **query):
+        """The segments of the highest index against a seed. Takes prefix, words, limit, min_index and min_overlap."""
+        return self.call("/v1/segments?" + urllib.parse.urlencode({"like": seed, **query}), None, {})["segments"]
+
     def plan(self, **question):
         """Takes the fields of a plan, such as budget=5000 and impressions=10. With prove=True, give it a long timeout_ms.
 
         `candidates` and `exclude` are each a selection or a list of them, such as [{"words": "health"}, {"prefixes": ["zenith/"]}].
+        A seed narrows candidates, as in {"like": {"all_of": ["crm/leads"]}, "min_index": 2}.
         """
         return self.ask("/v1/plans", question)
 
     def count(self, segments, **question):
-        """Takes the other fields of a count, such as target, impressions, skip_unknown and breakdown."""
+        """Takes the other fields of a count, such as target, impressions, skip_unknown, breakdown and compare."""
         return self.ask("/v1/reach", {"segments": segments, **question})
 
     def recount(self, plan, **question):

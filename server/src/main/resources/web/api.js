@@ -89,6 +89,9 @@ export const newest = (signal) => call("v1/snapshot", undefined, signal);
 
 export const search = (prefix, limit, words = "") => call(`v1/segments?${new URLSearchParams({ prefix, limit, words })}`);
 
+/** The segments of the highest index against one segment. */
+export const alike = (like, limits, signal) => call(`v1/segments?${new URLSearchParams({ like, limit: MOST_FOUND, ...limits })}`, undefined, signal);
+
 /** Whether the gateway turns a token away from planning. It checks the token before it refuses an empty plan. */
 export const refuses = (secret) =>
   call("v1/plans", {}, undefined, secret.trim()).then(() => false, ({ status }) => status === 401 || status === 403);

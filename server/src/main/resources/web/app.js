@@ -1,10 +1,11 @@
 // Ties the page together: the token, the form, running a plan, and what to say when that fails.
 
+import { showAlike } from "./alike.js";
 import { amountIn, checkAmount, fillAmount } from "./amounts.js";
 import * as api from "./api.js";
 import { Picker } from "./picker.js";
 import { downloadPlan, savePlan, showPlan, showUnmatched, unpricedNote } from "./plan.js";
-import { fromLink, fromRequest, pricingOf, SUMS, toLink, toRequest, withLabels } from "./question.js";
+import { fromLink, fromRequest, LIMITS, limitsOf, pricingOf, SUMS, toLink, toRequest, withLabels } from "./question.js";
 import { lostNote, overlap, readPlan, replay, showOverlap } from "./saved.js";
 import { mayHold, wasNarrowed } from "./selections.js";
 import { announce, byId, columnsHint, count, fill, fillList, printable, quoted } from "./text.js";
@@ -20,6 +21,7 @@ const WELCOME = [byId("blank-title").textContent, byId("blank-detail").textConte
 
 const pickers = [...document.querySelectorAll("[data-field]")].map((root) => new Picker(root, noteEdit));
 const pool = pickers.find((picker) => picker.field === "pool");
+const seed = pickers.find((picker) => picker.field === "like");
 
 /** The plan on the screen: {question, answer, isPinned, compared?}, with the question pinned to its snapshot. */
 let shown = null;
@@ -34,16 +36,20 @@ let afterSignIn = followAddress;
 
 function readForm() {
   const lists = Object.fromEntries(pickers.map((picker) => [picker.field, picker.entries]));
-  return { k: amountIn("k"), lists, pricing: pricingOf((name) => (SUMS.includes(name) ? amountIn(name) : byId(name).value)) };
+  const limits = lists.like.length > 0 ? limitsOf(amountIn) : {};
+  return { k: amountIn("k"), lists, limits, pricing: pricingOf((name) => (SUMS.includes(name) ? amountIn(name) : byId(name).value)) };
 }
 
 function formAsks(question) {
-  const unpinned = ({ k, lists, pricing }) => JSON.stringify(toRequest({ k, lists, pricing }));
+  const unpinned = ({ k, lists, pricing, limits }) => JSON.stringify(toRequest({ k, lists, pricing, limits }));
   return !pickers.some((picker) => picker.isTyping) && unpinned(question) === unpinned(readForm());
 }
 
 function noteEdit() {
-  ["k", ...SUMS].forEach(checkAmount);
+  ["k", ...SUMS, ...LIMITS].forEach(checkAmount);
+  // A disabled box cannot make the form invalid while it is hidden.
+  LIMITS.forEach((name) => (byId(name).disabled = seed.entries.length === 0));
+  byId("list-alike").hidden = seed.entries.length !== 1;
   byId("impressions").required = amountIn("budget") !== undefined;
   byId("stale").hidden = !answered?.lists || formAsks(answered);
 }
@@ -72,13 +78,13 @@ const mayDropForm = (address, action) => !isUnsaved(address) || confirm(`${actio
 function reveal() {
   if (ONE_COLUMN.matches) return byId("answer").scrollIntoView({ block: "start" });
   const panel = byId("answer").querySelector(":scope > div:not([hidden])");
-  (panel.id === "plan" ? byId("plan-title") : panel).scrollIntoView({ block: "nearest" });
+  (["plan", "alike"].includes(panel.id) ? byId(`${panel.id}-title`) : panel).scrollIntoView({ block: "nearest" });
 }
 
 function showOnly(panel) {
   answered = null;
   noteEdit();
-  for (const id of ["problem", "narrowed", "cut", "unmatched", "blank", "plan"]) byId(id).hidden = id !== panel;
+  for (const id of ["problem", "narrowed", "cut", "unmatched", "blank", "alike", "plan"]) byId(id).hidden = id !== panel;
 }
 
 function showBlank(title, detail) {
@@ -206,7 +212,7 @@ function explainEmptiedPool() {
 function showAnswer(question, answer, isPinned) {
   shown = { question: { ...question, snapshot: answer.snapshot, cluster: answer.cluster }, answer, isPinned };
   // Reloading asks the same of the newest data, unless the plan came from a shared link.
-  const address = question.lists ? toLink(isPinned ? question : { k: question.k, lists: question.lists, pricing: question.pricing }) : location.href;
+  const address = question.lists ? toLink(isPinned ? question : { k: question.k, lists: question.lists, pricing: question.pricing, limits: question.limits }) : location.href;
   keepView(address.length <= LONGEST_LINK ? address : location.pathname);
   const isNarrowed = isPinned && wasNarrowed(toRequest({ ...question, scoped: undefined }).candidates, answer.question.candidates);
   // The token may have changed since the plan that this one counts or proves.
@@ -219,6 +225,8 @@ function showAnswer(question, answer, isPinned) {
     showBlank("No pick of the saved plan has a household now", "Run the plan to pick anew.");
   } else if (answer.comparison.target_households === 0) {
     showBlank("No household is in the target", "Loosen “Whom to reach”, or load some data if the cluster is new.");
+  } else if (answer.segments.length === 0 && answer.seeds && answer.pool_exhausted) {
+    showBlank("Nothing to pick", `No segment that can be picked is like the seed. Lower the limits under “Whom to resemble”. ${unpricedNote(answer)}`);
   } else if (answer.segments.length === 0 && answer.unpriced !== undefined) {
     showBlank("Nothing to pick", `No segment that can be bought reaches the target. Check “What to spend”. ${unpricedNote(answer)}`);
   } else if (answer.segments.length === 0) {
@@ -286,6 +294,25 @@ function runForm() {
   run(() => Promise.all(pickers.map((picker) => picker.settle())).then(() => ({ ...readForm(), k, pricing })), { retry: runForm });
 }
 
+async function listAlike() {
+  if (!LIMITS.every((name) => byId(name).reportValidity())) return;
+  cancel();
+  const { signal } = (latestRun = new AbortController());
+  setBusy(true);
+  try {
+    await seed.settle();
+    const [{ text }] = seed.entries;
+    const found = await api.alike(text, { min_index: 1, ...readForm().limits }, signal);
+    showAlike(text, found);
+    showOnly("alike");
+    announce(byId("alike-title").textContent);
+    reveal();
+  } catch (problem) {
+    if (!signal.aborted) explain(problem, listAlike);
+  }
+  if (!signal.aborted) setBusy(false);
+}
+
 function countExactly() {
   const { question, answer, isPinned, compared } = shown;
   if (!answer.exact) run(() => ({ ...question, scoped: answer.question, exact: true }), { isPinned, compared, keepsPlan: true });
@@ -296,7 +323,8 @@ function prove() {
   run(() => ({ ...question, scoped: answer.question, prove: true }), { isPinned, compared, keepsPlan: true });
 }
 
-function fillForm({ k, lists, pricing }) {
+function fillForm({ k, lists, pricing, limits }) {
+  LIMITS.forEach((name) => fillAmount(name, limits[name]));
   byId("k").value = k;
   SUMS.forEach((name) => fillAmount(name, pricing[name]));
   byId("billing").value = pricing.billing ?? "highest";
@@ -434,6 +462,8 @@ onSubmit("sign-in", () => {
 });
 byId("k").addEventListener("input", noteEdit);
 byId("money").addEventListener("input", noteEdit);
+byId("seed").addEventListener("input", noteEdit);
+byId("list-alike").addEventListener("click", listAlike);
 byId("cancel").addEventListener("click", (event) => {
   // This button appears under the pointer between the two clicks of a double click on Run.
   if (event.detail > 1) return;

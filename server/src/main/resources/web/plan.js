@@ -1,9 +1,10 @@
 // Shows a plan, and saves it as CSV or JSON.
 
+import { indexCell, seedNote } from "./alike.js";
 import * as api from "./api.js";
 import { Chart } from "./chart.js";
 import { lostNote } from "./saved.js";
-import { byId, columnsHint, count, element, fill, fillList, money, number, price, printable, quoted } from "./text.js";
+import { byId, columnsHint, count, element, fill, fillList, money, number, price, printable, quoted, segmentCell } from "./text.js";
 
 /** How far an estimate of the largest segments' reach may be off. The answer gives no bounds for it. */
 const COMPARISON_ERROR = 0.02;
@@ -30,13 +31,6 @@ function lift(reach, largestReach, isExact) {
   return `${mark}${percent > 0 ? "+" : "−"}${number(Number(Math.abs(percent).toFixed(1)))}%`;
 }
 
-function segmentCell({ id, name }) {
-  if (name === undefined) return element("td", printable(id), "id");
-  const td = element("td", "", "id");
-  td.append(element("bdi", printable(name), "name"), element("bdi", printable(id), "hint"));
-  return td;
-}
-
 function tableRow(row, largestGain, mark, isPriced) {
   const gain = element("td", mark + number(row.gain), "gain");
   gain.style.setProperty("--bar", `${(100 * row.gain) / largestGain}%`);
@@ -51,6 +45,7 @@ function tableRow(row, largestGain, mark, isPriced) {
     element("td", "…", "unique"),
     element("td", mark + number(row.reach)),
     ...(row.cost === undefined ? [] : [element("td", mark + money(row.cost), "cost")]),
+    ...(row.index === undefined ? [] : [indexCell(row)]),
   );
   return tr;
 }
@@ -91,7 +86,7 @@ async function showBreakdown({ segments, question, snapshot, cluster, exact }) {
 /** What is shown of a saved plan in place of its quality, which was of other data. */
 function showOpened(answer, saved, isInForm) {
   const isUnclear = !(answer.exact && saved.exact) && answer.reach_low <= saved.reach_high && saved.reach_low <= answer.reach_high;
-  const next = isInForm ? "Run the plan to pick anew." : "Its target has more lists than the form has boxes, so the form is as it was.";
+  const next = isInForm ? "Run the plan to pick anew." : "Its question has more lists than the form has boxes, so the form is as it was.";
   const retired = answer.retired.length > 0 ? " Left out, since they have no household now, or your token may not use them:" : "";
   const unpriced = saved.cost === undefined ? 0 : answer.segments.filter(({ cpm }) => cpm === undefined).length;
   const noCost = unpriced > 0 ? ` The cost is left out, since ${count(unpriced, "pick")} ${unpriced === 1 ? "has" : "have"} no price now.` : "";
@@ -123,7 +118,7 @@ function showCost(answer, { budget }) {
 export function showPlan(answer, { lists, saved }, snapshotNote) {
   const { k } = answer.question;
   const rows = rowsOf(answer);
-  const { target_households: target, largest_reach: largestReach } = answer.comparison;
+  const { target_households: target, largest_reach: largestReach, total_reach: total, total_reach_exact: isTotalExact } = answer.comparison;
   const about = answer.exact ? "" : "about ";
   const mark = answer.exact ? "" : "≈";
   const share = (100 * answer.reach) / Math.max(1, target);
@@ -139,6 +134,8 @@ export function showPlan(answer, { lists, saved }, snapshotNote) {
     "reach-note": answer.exact ? "Counted exactly" : `${number(answer.reach_low)} to ${number(answer.reach_high)}`,
     "share-reached": `${mark}${share.toFixed(1)}%`,
     "share-note": `of ${about}${count(target, "household")}`,
+    "total-note": total === undefined ? "" : `The picks hold ${isTotalExact ? "" : "about "}${number(total)} in all`,
+    "seed-note": (answer.seeds ?? []).map(seedNote).join(" "),
     "lift-title": hasBudget ? "Against the largest" : `Against the ${number(k)} largest`,
     lift: verdict || lift(answer.reach, largestReach, answer.exact),
     "lift-note": hasNoRival ? "They reach no one within the budget" : `They reach ${about}${number(largestReach)}`,
@@ -157,6 +154,7 @@ export function showPlan(answer, { lists, saved }, snapshotNote) {
   const largestGain = Math.max(1, ...rows.map((row) => row.gain));
   const isPriced = rows.some((row) => row.cpm !== undefined);
   byId("cpm-heading").hidden = !isPriced;
+  byId("index-heading").hidden = byId("seed-note").hidden = !answer.seeds;
   byId("picks").replaceChildren(...rows.map((row) => tableRow(row, largestGain, mark, isPriced)));
   byId("plan").classList.toggle("opened", Boolean(saved));
   byId("opened").hidden = !saved;
@@ -176,9 +174,10 @@ export function downloadPlan(answer) {
   const isDescribed = answer.segments.some(({ name, cpm }) => name !== undefined || cpm !== undefined);
   const isPriced = answer.cost !== undefined;
   const details = ({ name, cpm }) => (isDescribed ? [name && cell(name), cpm] : []);
-  const lines = rowsOf(answer).map((row) => [row.rank, cell(row.id), row.size, row.gain, row.reach, answer.snapshot, !answer.exact, ...details(row), ...(isPriced ? [row.cost] : [])]);
+  const shares = answer.seeds ? ["in_seed", "index", "index_low", "index_high"] : [];
+  const lines = rowsOf(answer).map((row) => [row.rank, cell(row.id), row.size, row.gain, row.reach, answer.snapshot, !answer.exact, ...details(row), ...(isPriced ? [row.cost] : []), ...shares.map((field) => row[field])]);
   // Without the byte-order mark, Excel does not read the file as UTF-8.
-  const csv = [`\ufeffrank,segment,size,gain,reach,snapshot,estimated${isDescribed ? ",name,cpm" : ""}${isPriced ? ",cost" : ""}`, ...lines, ""].join("\r\n");
+  const csv = [`\ufeffrank,segment,size,gain,reach,snapshot,estimated${isDescribed ? ",name,cpm" : ""}${isPriced ? ",cost" : ""}${shares.map((field) => `,${field}`).join("")}`, ...lines, ""].join("\r\n");
   download(csv, "text/csv", `plan-snapshot-${answer.snapshot}.csv`);
 }
 

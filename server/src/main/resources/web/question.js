@@ -1,33 +1,39 @@
-// A question is {k, lists, pricing, snapshot?, cluster?, exact?, prove?, scoped?}. `lists` maps each field to its entries, and
-// an entry is {text, isPrefix, isWords?, within?}. `pricing` has the request's fields of money.
+// A question is {k, lists, pricing, limits, snapshot?, cluster?, exact?, prove?, scoped?}. `lists` maps each field to its entries, and
+// an entry is {text, isPrefix, isWords?, within?}. `pricing` has the request's fields of money, and `limits` its seed's.
 // `scoped` is the question of an earlier answer, whose selections are within its token's prefixes and take the place of the lists'.
 // This file turns one into a request, and into a link and back.
 
 import { entriesOf, fromSelections, idsIn, toSelections } from "./selections.js";
 
 const SELECTIONS = ["pool", "exclude"];
-const ID_LISTS = ["include", "all_of", "any_of", "also_any_of", "none_of"];
+const ID_LISTS = ["include", "all_of", "any_of", "also_any_of", "none_of", "like"];
 export const SUMS = ["budget", "impressions", "max_cpm"];
+export const LIMITS = ["min_index", "min_overlap"];
 const PREFIX = "_prefix";
 const WORDS = "_words";
 const OR = "_or";
 /** A proof can take far longer than a plan, and Cancel ends it sooner. */
 const PROOF_TIMEOUT_MS = 300_000;
 
+const numbersOf = (names, valueOf) => Object.fromEntries(names.filter((name) => (valueOf(name) ?? "") !== "").map((name) => [name, Number(valueOf(name))]));
+
+export const limitsOf = (valueOf) => numbersOf(LIMITS, valueOf);
+
 /** The fields of money that some values give. The usual billing is left out, and so is any without impressions. */
 export function pricingOf(valueOf) {
-  const pricing = Object.fromEntries(SUMS.filter((name) => (valueOf(name) ?? "") !== "").map((name) => [name, Number(valueOf(name))]));
+  const pricing = numbersOf(SUMS, valueOf);
   return "impressions" in pricing && valueOf("billing") === "lowest" ? { ...pricing, billing: "lowest" } : pricing;
 }
 
-export function toRequest({ k, lists, pricing, snapshot, cluster, exact, prove, scoped }) {
+export function toRequest({ k, lists, pricing, limits, snapshot, cluster, exact, prove, scoped }) {
   const texts = (field) => idsIn(lists[field]);
   // A gateway of 0.8.0 takes no list.
-  const selection = (field) => {
-    const parts = toSelections(lists[field], field === "pool");
+  const selection = (field, seed) => {
+    const parts = toSelections(lists[field], field === "pool").map((part) => ({ ...part, ...seed }));
     return parts.length === 1 ? parts[0] : parts;
   };
-  const { candidates, exclude } = scoped ?? { candidates: lists.pool.length > 0 ? selection("pool") : undefined, exclude: selection("exclude") };
+  const seed = lists.like.length > 0 ? { like: { all_of: texts("like") }, ...limits } : undefined;
+  const { candidates, exclude } = scoped ?? { candidates: lists.pool.length > 0 || seed ? selection("pool", seed) : undefined, exclude: selection("exclude") };
   const alternatives = lists.also_any_of.length > 0 ? [texts("also_any_of")] : [];
   return {
     k,
@@ -45,21 +51,28 @@ export function toRequest({ k, lists, pricing, snapshot, cluster, exact, prove, 
   };
 }
 
-/** The question that a request asks, or null if its target has more lists than the form has boxes. */
+/** With a seed, such a selection stands for all segments. */
+const namesNothing = ({ prefixes, segments, words }) => !prefixes && !segments && !words;
+
+/** The question that a request asks, or null if it has more lists than the form has boxes. */
 export function fromRequest({ k, candidates, exclude, include, target: { all_of = [], any_of, none_of } = {}, ...others }) {
   const inner = all_of.filter(Array.isArray);
   const alternatives = any_of || inner.length < 2 ? [any_of, ...inner] : inner;
-  if (alternatives.length > 2) return null;
+  const seeds = [candidates ?? {}].flat().map(({ like, min_index, min_overlap }) => ({ like, min_index, min_overlap }));
+  const { all_of: seed = [], ...beyond } = seeds[0].like ?? {};
+  const seedFits = new Set(seeds.map((each) => JSON.stringify(each))).size === 1 && Object.keys(beyond).length === 0 && !seed.some(Array.isArray);
+  if (alternatives.length > 2 || !seedFits) return null;
   const lists = {
-    pool: fromSelections(candidates, true),
+    pool: [candidates ?? []].flat().some(namesNothing) ? [] : fromSelections(candidates, true),
     exclude: fromSelections(exclude, false),
     include: entriesOf(include),
     all_of: entriesOf(all_of.filter((item) => !Array.isArray(item))),
     any_of: entriesOf(alternatives[0]),
     also_any_of: entriesOf(alternatives[1]),
     none_of: entriesOf(none_of),
+    like: entriesOf(seed),
   };
-  return { k, lists, pricing: pricingOf((name) => others[name]) };
+  return { k, lists, pricing: pricingOf((name) => others[name]), limits: limitsOf((name) => seeds[0][name]) };
 }
 
 /** A user's text in quotes, which is left alone, or else a field of the request with its index. */
@@ -85,8 +98,8 @@ function meansAlternatives(index, lists) {
 }
 
 /** The question goes in the fragment, which a browser sends to no server. */
-export function toLink({ k, lists, pricing, snapshot, cluster, exact, prove }) {
-  const fields = new URLSearchParams({ k, ...pricing });
+export function toLink({ k, lists, pricing, limits, snapshot, cluster, exact, prove }) {
+  const fields = new URLSearchParams({ k, ...pricing, ...limits });
   if (snapshot !== undefined) fields.set("snapshot", snapshot);
   if (cluster) fields.set("cluster", cluster);
   if (exact) fields.set("exact", "true");
@@ -100,8 +113,8 @@ export function toLink({ k, lists, pricing, snapshot, cluster, exact, prove }) {
   }
   for (const field of ID_LISTS) idsIn(lists[field]).forEach((text) => fields.append(field, text));
   // Last, so that a link that was cut short is noticed rather than read as another question.
-  // The page of 0.8.0 would pass over further selections, but refuses another version.
-  fields.set("v", SELECTIONS.some((field) => fields.has(field + OR)) ? "2" : "1");
+  // The page of 0.8.0 would pass over further selections and a seed, but refuses another version.
+  fields.set("v", fields.has("like") || SELECTIONS.some((field) => fields.has(field + OR)) ? "2" : "1");
   return `${location.origin}${location.pathname}#${fields}`;
 }
 
@@ -129,7 +142,8 @@ export function fromLink(fields) {
   const isWhole = (name) => /^\d+$/.test(fields.get(name) ?? "") && Number.isSafeInteger(Number(fields.get(name)));
   if (!["1", "2"].includes(fields.get("v")) || !isWhole("k") || (fields.has("snapshot") && !isWhole("snapshot"))) return null;
   const pricing = pricingOf((name) => fields.get(name));
-  if (SUMS.some((name) => !Number.isFinite(pricing[name] ?? 0))) return null;
+  const limits = limitsOf((name) => fields.get(name));
+  if (SUMS.some((name) => !Number.isFinite(pricing[name] ?? 0)) || !Object.values(limits).every(Number.isFinite)) return null;
   const [pool, exclude] = SELECTIONS.map((field) => linkedEntries(fields, field));
   if (!pool || !exclude || ID_LISTS.some((field) => fields.has(field + PREFIX) || fields.has(field + WORDS))) return null;
   return {
@@ -137,6 +151,7 @@ export function fromLink(fields) {
     snapshot: fields.has("snapshot") ? Number(fields.get("snapshot")) : undefined,
     cluster: fields.get("cluster") ?? undefined,
     pricing,
+    limits,
     exact: fields.has("exact"),
     prove: fields.has("prove"),
     lists: { pool, exclude, ...Object.fromEntries(ID_LISTS.map((field) => [field, entriesOf(fields.getAll(field))])) },

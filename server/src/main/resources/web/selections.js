@@ -33,7 +33,7 @@ export function fromSelections(selections, isPool) {
 /** A test of whether some candidates may select an ID. */
 export function mayHold(candidates) {
   const parts = partsOf(candidates);
-  const isOpen = parts.length === 0 || parts.some(({ prefixes, words }) => words && prefixes.length === 0);
+  const isOpen = parts.length === 0 || parts.some(({ prefixes, segments, words }) => prefixes.length === 0 && (words || segments.length === 0));
   const ids = new Set(parts.flatMap(({ segments }) => segments));
   return (id) => isOpen || ids.has(id) || parts.some(({ prefixes }) => prefixes.some((prefix) => id.startsWith(prefix)));
 }

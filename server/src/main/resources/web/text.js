@@ -29,6 +29,13 @@ export function element(tag, text = "", className = "") {
   return node;
 }
 
+export function segmentCell({ id, name }) {
+  if (name === undefined) return element("td", printable(id), "id");
+  const td = element("td", "", "id");
+  td.append(element("bdi", printable(name), "name"), element("bdi", printable(id), "hint"));
+  return td;
+}
+
 /** Lists users' texts in an element, which is hidden if there are none. */
 export function fillList(id, texts) {
   const more = texts.length - MOST_LISTED;

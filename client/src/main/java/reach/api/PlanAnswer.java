@@ -20,6 +20,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
 /// @param poolExhausted whether every candidate was picked
 /// @param cluster what `snapshot` is a snapshot of, as in [When]
 /// @param question its request, for [When#NOW]. Older gateways do not send it.
+/// @param seeds one for each distinct [Likeness] of the candidates
 public record PlanAnswer(
     long snapshot,
     long reach,
@@ -41,11 +42,54 @@ public record PlanAnswer(
     @JsonInclude(JsonInclude.Include.NON_NULL)
         @JsonSerialize(converter = QuestionJson.Writer.class)
         @JsonDeserialize(converter = QuestionJson.Reader.class)
-        @Nullable PlanRequest question) {
+        @Nullable PlanRequest question,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<SeedCount> seeds) {
 
   public PlanAnswer {
     // An older gateway does not send the list.
     unmatched = Objects.requireNonNullElse(unmatched, List.of());
+  }
+
+  /// Of a question with no seed.
+  public PlanAnswer(
+      long snapshot,
+      long reach,
+      long reachLow,
+      long reachHigh,
+      @Nullable BigDecimal cost,
+      @Nullable BigDecimal costLow,
+      @Nullable BigDecimal costHigh,
+      boolean exact,
+      double qualityFloor,
+      boolean proved,
+      List<Pick> segments,
+      Effort sketch,
+      @Nullable Comparison comparison,
+      List<String> unmatched,
+      boolean poolExhausted,
+      @Nullable Long unpriced,
+      @Nullable String cluster,
+      @Nullable PlanRequest question) {
+    this(
+        snapshot,
+        reach,
+        reachLow,
+        reachHigh,
+        cost,
+        costLow,
+        costHigh,
+        exact,
+        qualityFloor,
+        proved,
+        segments,
+        sketch,
+        comparison,
+        unmatched,
+        poolExhausted,
+        unpriced,
+        cluster,
+        question,
+        /* seeds= */ null);
   }
 
   /// An answer with nothing unmatched or shown, which names no cluster.
@@ -80,15 +124,23 @@ public record PlanAnswer(
   }
 
   public PlanAnswer withCluster(String cluster) {
-    return with(segments, sketch, unmatched, cluster, question);
+    return with(segments, sketch, comparison, unmatched, cluster, question, seeds);
   }
 
   public PlanAnswer withUnmatched(List<String> unmatched) {
-    return with(segments, sketch, unmatched, cluster, question);
+    return with(segments, sketch, comparison, unmatched, cluster, question, seeds);
   }
 
   public PlanAnswer withQuestion(PlanRequest question) {
-    return with(segments, sketch, unmatched, cluster, question);
+    return with(segments, sketch, comparison, unmatched, cluster, question, seeds);
+  }
+
+  public PlanAnswer withComparison(Comparison comparison) {
+    return with(segments, sketch, comparison, unmatched, cluster, question, seeds);
+  }
+
+  public PlanAnswer withSeeds(List<SeedCount> seeds) {
+    return with(segments, sketch, comparison, unmatched, cluster, question, seeds);
   }
 
   /// A count of its picks and target on the newest data, which skips picks that have been retired.
@@ -100,15 +152,17 @@ public record PlanAnswer(
 
   /// With the picks told in more detail, and what that took in all.
   public PlanAnswer withSegments(List<Pick> segments, Effort sketch) {
-    return with(segments, sketch, unmatched, cluster, question);
+    return with(segments, sketch, comparison, unmatched, cluster, question, seeds);
   }
 
   private PlanAnswer with(
       List<Pick> segments,
       Effort sketch,
+      @Nullable Comparison comparison,
       List<String> unmatched,
       @Nullable String cluster,
-      @Nullable PlanRequest question) {
+      @Nullable PlanRequest question,
+      @Nullable List<SeedCount> seeds) {
     return new PlanAnswer(
         snapshot,
         reach,
@@ -127,20 +181,39 @@ public record PlanAnswer(
         poolExhausted,
         unpriced,
         cluster,
-        question);
+        question,
+        seeds);
   }
 
   /// @param gain the target households that it adds to the picks before it
   /// @param size all its households, in the target or not
   /// @param cpm the price of a thousand impressions
   /// @param cost of a priced plan so far, with this pick
+  /// @param inSeed this and the rest are its [SeedShare], of the seed of the first selection that
+  ///   has one and selects it, or else of the first seed
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Pick(
       String id,
       long gain,
       long size,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String name,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigDecimal cpm,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigDecimal cost) {
+      @Nullable String name,
+      @Nullable BigDecimal cpm,
+      @Nullable BigDecimal cost,
+      @Nullable Long inSeed,
+      @Nullable Double index,
+      @Nullable Double indexLow,
+      @Nullable Double indexHigh) {
+
+    /// Of a plan with no seed.
+    public Pick(
+        String id,
+        long gain,
+        long size,
+        @Nullable String name,
+        @Nullable BigDecimal cpm,
+        @Nullable BigDecimal cost) {
+      this(id, gain, size, name, cpm, cost, null, null, null, null);
+    }
 
     /// Of a plan that is not priced.
     public Pick(String id, long gain, long size, @Nullable String name, @Nullable BigDecimal cpm) {
@@ -153,7 +226,21 @@ public record PlanAnswer(
     }
 
     public Pick withDetails(@Nullable String name, @Nullable BigDecimal cpm) {
-      return new Pick(id, gain, size, name, cpm, cost);
+      return new Pick(id, gain, size, name, cpm, cost, inSeed, index, indexLow, indexHigh);
+    }
+
+    public Pick with(SeedShare share) {
+      return new Pick(
+          id,
+          gain,
+          size,
+          name,
+          cpm,
+          cost,
+          share.inSeed(),
+          share.index(),
+          share.indexLow(),
+          share.indexHigh());
     }
   }
 
@@ -167,5 +254,21 @@ public record PlanAnswer(
 
   /// @param targetHouseholds the size of the target
   /// @param largestReach the reach of buying the `k` largest candidates instead
-  public record Comparison(long targetHouseholds, long largestReach) {}
+  /// @param totalReach the picks' households, in the target or not, if there is a target
+  /// @param totalReachExact false if that is an estimate, within 2%
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Comparison(
+      long targetHouseholds,
+      long largestReach,
+      @Nullable Long totalReach,
+      @Nullable Boolean totalReachExact) {
+    public Comparison(long targetHouseholds, long largestReach) {
+      this(targetHouseholds, largestReach, null, null);
+    }
+
+    public Comparison with(ReachAnswer.Comparison total) {
+      return new Comparison(
+          targetHouseholds, largestReach, total.totalReach(), total.totalReachExact());
+    }
+  }
 }

@@ -60,6 +60,22 @@ public record PlanRequest(
     return !exclude.anyOf().isEmpty() || (candidates != null && !candidates.anyOf().isEmpty());
   }
 
+  /// Whether some candidates are [like a seed][Selection#like]. That too needs release 0.9.0.
+  public boolean usesSeeds() {
+    return candidates != null && candidates.parts().stream().anyMatch(part -> part.like() != null);
+  }
+
+  public PlanRequest at(When when) {
+    return new PlanRequest(
+        k, candidates, exclude, include, target, exact, compare, prove, pricing, when);
+  }
+
+  /// The same question, with its reach counted exactly.
+  public PlanRequest exactly() {
+    return new PlanRequest(
+        k, candidates, exclude, include, target, /* exact= */ true, compare, prove, pricing, when);
+  }
+
   public PlanRequest withPool(@Nullable Selection candidates, Selection exclude) {
     return new PlanRequest(
         k, candidates, exclude, include, target, exact, compare, prove, pricing, when);

@@ -3,6 +3,7 @@ package reach.api;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import java.util.stream.Stream;
 import reach.base.Json;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -12,8 +13,8 @@ import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.StdConverter;
 
 /// The body that a plan or a count has over HTTP. The fields of its [When] and its [Pricing] are at
-/// the top level, its target's lists of alternatives are inside `all_of`, and a union of selections
-/// is a list.
+/// the top level, its target's lists of alternatives are inside `all_of`, a union of selections is
+/// a list, and a [Likeness]'s fields are its selection's, with the seed as `like`.
 public final class QuestionJson {
   private static final List<String> SELECTIONS = List.of("candidates", "exclude");
 
@@ -30,14 +31,37 @@ public final class QuestionJson {
   private static ObjectNode untimed(Object request) {
     ObjectNode json = Json.MAPPER.valueToTree(request);
     json.setAll(json.withObjectProperty("pricing")).remove("pricing");
-    ObjectNode target = json.withObjectProperty("target");
-    target.remove("all_of_any").forEach(target.withArrayProperty("all_of")::add);
+    nestAlternatives(json.withObjectProperty("target"));
     for (String field : SELECTIONS) {
       if (json.path(field).has("any_of")) {
         json.set(field, json.path(field).path("any_of"));
       }
     }
+    for (ObjectNode part : seeded(json)) {
+      part.setAll((ObjectNode) part.remove("like")).set("like", part.remove("seed"));
+      nestAlternatives(part.withObjectProperty("like"));
+    }
     return json;
+  }
+
+  private static void nestAlternatives(ObjectNode target) {
+    target.remove("all_of_any").forEach(target.withArrayProperty("all_of")::add);
+  }
+
+  private static void liftAlternatives(ObjectNode target) {
+    ArrayNode allOf = target.withArrayProperty("all_of");
+    target.putArray("all_of_any").addAll(allOf.valueStream().filter(JsonNode::isArray).toList());
+    allOf.removeIf(JsonNode::isArray);
+  }
+
+  /// The selections that have a seed.
+  private static List<ObjectNode> seeded(ObjectNode json) {
+    return SELECTIONS.stream()
+        .map(json::path)
+        .flatMap(field -> field.isArray() ? field.valueStream() : Stream.of(field))
+        .filter(part -> part.hasNonNull("like"))
+        .map(ObjectNode.class::cast)
+        .toList();
   }
 
   /// Writes a [PlanAnswer#question]: the body without its [When], and without what is empty or
@@ -79,10 +103,12 @@ public final class QuestionJson {
 
     @Override
     public PlanRequest convert(ObjectNode json) {
-      ObjectNode target = json.withObjectProperty("target");
-      ArrayNode allOf = target.withArrayProperty("all_of");
-      target.putArray("all_of_any").addAll(allOf.valueStream().filter(JsonNode::isArray).toList());
-      allOf.removeIf(JsonNode::isArray);
+      liftAlternatives(json.withObjectProperty("target"));
+      for (ObjectNode part : seeded(json)) {
+        liftAlternatives(part.withObjectProperty("like"));
+        part.set("seed", part.remove("like"));
+        part.set("like", part.objectNode().setAll(part));
+      }
       for (String field : SELECTIONS) {
         if (json.path(field) instanceof ArrayNode parts) {
           json.putObject(field).set("any_of", parts);

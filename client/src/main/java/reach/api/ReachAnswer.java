@@ -27,7 +27,40 @@ public record ReachAnswer(
     @Nullable Long targetHouseholds,
     @Nullable List<Long> depth,
     @Nullable List<Part> segments,
-    @Nullable String cluster) {
+    @Nullable String cluster,
+    @Nullable Comparison comparison) {
+
+  /// With no comparison.
+  public ReachAnswer(
+      long snapshot,
+      long reach,
+      long reachLow,
+      long reachHigh,
+      @Nullable BigDecimal cost,
+      @Nullable BigDecimal costLow,
+      @Nullable BigDecimal costHigh,
+      boolean exact,
+      @Nullable List<String> unmatched,
+      @Nullable Long targetHouseholds,
+      @Nullable List<Long> depth,
+      @Nullable List<Part> segments,
+      @Nullable String cluster) {
+    this(
+        snapshot,
+        reach,
+        reachLow,
+        reachHigh,
+        cost,
+        costLow,
+        costHigh,
+        exact,
+        unmatched,
+        targetHouseholds,
+        depth,
+        segments,
+        cluster,
+        null);
+  }
 
   /// The reach alone, of no named cluster.
   public ReachAnswer(long snapshot, long reach, long reachLow, long reachHigh, boolean exact) {
@@ -37,15 +70,15 @@ public record ReachAnswer(
   }
 
   public ReachAnswer withCluster(String cluster) {
-    return with(unmatched, segments, cluster);
+    return with(unmatched, segments, cluster, comparison);
   }
 
   public ReachAnswer withUnmatched(List<String> unmatched) {
-    return with(unmatched, segments, cluster);
+    return with(unmatched, segments, cluster, comparison);
   }
 
   public ReachAnswer withSegments(List<Part> segments) {
-    return with(unmatched, segments, cluster);
+    return with(unmatched, segments, cluster, comparison);
   }
 
   public ReachAnswer withCost(
@@ -63,11 +96,19 @@ public record ReachAnswer(
         targetHouseholds,
         depth,
         segments,
-        cluster);
+        cluster,
+        comparison);
+  }
+
+  public ReachAnswer withComparison(Comparison comparison) {
+    return with(unmatched, segments, cluster, comparison);
   }
 
   private ReachAnswer with(
-      @Nullable List<String> unmatched, @Nullable List<Part> segments, @Nullable String cluster) {
+      @Nullable List<String> unmatched,
+      @Nullable List<Part> segments,
+      @Nullable String cluster,
+      @Nullable Comparison comparison) {
     return new ReachAnswer(
         snapshot,
         reach,
@@ -81,8 +122,13 @@ public record ReachAnswer(
         targetHouseholds,
         depth,
         segments,
-        cluster);
+        cluster,
+        comparison);
   }
+
+  /// @param totalReach the segments' households, in the target or not
+  /// @param totalReachExact false if that is an estimate, within 2%
+  public record Comparison(long totalReach, boolean totalReachExact) {}
 
   /// One segment's part in the reach.
   ///

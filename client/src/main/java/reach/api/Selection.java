@@ -6,19 +6,23 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// The segments listed, and those whose ID starts with a prefix. In a plan it may instead be the
 /// [union][#anyOf(List)] of several selections.
 ///
 /// @param words [words][SearchWords] that narrow the prefixes, or all segments if there are none,
 ///   to those with each word in the ID or the name. Only a plan takes any.
+/// @param like narrows all of it, or all segments if it has nothing else. Only a plan's candidates
+///   take one.
 /// @param anyOf a union's selections. Its other fields are empty, so read [#parts] instead of them.
 public record Selection(
     List<String> prefixes,
     List<String> segments,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) String words,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Selection> anyOf) {
+        List<Selection> anyOf,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Likeness like) {
   public static final Selection NONE = new Selection(List.of(), List.of());
 
   /// The most selections in a plan's candidates, and in its exclusions.
@@ -26,8 +30,14 @@ public record Selection(
 
   public Selection {
     require(
-        anyOf.isEmpty() || (prefixes.isEmpty() && segments.isEmpty() && words.isEmpty()),
-        "a union of selections has no prefixes, segments or words of its own");
+        anyOf.isEmpty()
+            || (prefixes.isEmpty() && segments.isEmpty() && words.isEmpty() && like == null),
+        "a union of selections has no prefixes, segments, words or seed of its own");
+  }
+
+  public Selection(
+      List<String> prefixes, List<String> segments, String words, List<Selection> anyOf) {
+    this(prefixes, segments, words, anyOf, null);
   }
 
   public Selection(List<String> prefixes, List<String> segments, String words) {
@@ -50,6 +60,21 @@ public record Selection(
   /// The segments that this or another selection selects.
   public Selection or(Selection other) {
     return anyOf(List.of(this, other));
+  }
+
+  /// Those of its segments that are like a seed, in place of any seed that it had. Of [#NONE], it
+  /// is all such segments.
+  public Selection like(Likeness like) {
+    return anyOf.isEmpty()
+        ? new Selection(prefixes, segments, words, anyOf, like)
+        : anyOf(parts().stream().map(part -> part.like(like)).toList());
+  }
+
+  /// Whether it has no prefixes, segments or words.
+  public boolean namesNothing() {
+    return allPrefixes().isEmpty()
+        && allSegments().isEmpty()
+        && parts().stream().allMatch(part -> part.words.isEmpty());
   }
 
   /// The selections that it unites, or else itself. None is empty or a union.

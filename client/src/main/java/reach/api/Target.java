@@ -16,6 +16,11 @@ public record Target(
     this(allOf, anyOf, noneOf, List.of());
   }
 
+  /// The households of one segment.
+  public static Target of(String segment) {
+    return new Target(List.of(segment), List.of(), List.of());
+  }
+
   /// The households that are in this target and in another.
   public Target and(Target other) {
     return new Target(

@@ -33,6 +33,7 @@ import reach.api.ErasureStatus;
 import reach.api.ExpiryRule;
 import reach.api.FormSetting;
 import reach.api.IssuedToken;
+import reach.api.Likeness;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.api.Overlap;
@@ -137,6 +138,11 @@ public final class ReachClient implements AutoCloseable {
         throw new Refusal(
             refusal.reason(),
             "the gateway runs release 0.8.0, which takes only one set of words, and no excluded words beside an excluded prefix; ask again once it is upgraded");
+      }
+      if (request.usesSeeds() && refusal.detail().startsWith("unknown field ")) {
+        throw new Refusal(
+            refusal.reason(),
+            "the gateway runs release 0.8.0, which takes no seed; ask again once it is upgraded");
       }
       throw refusal;
     }
@@ -505,9 +511,15 @@ public final class ReachClient implements AutoCloseable {
 
   /// The answer to a search, exactly as the gateway sent it.
   public byte[] segmentsJson(SearchRequest request) {
+    Likeness like = request.like();
     return get(
         "/v1/segments?prefix="
             + encode(request.prefix())
+            + (like == null
+                ? ""
+                : parameter("like", like.seed().allOf().get(0))
+                    + parameter("min_index", like.minIndex())
+                    + parameter("min_overlap", like.minOverlap()))
             + parameter("limit", request.limit())
             + parameter("words", request.words().isEmpty() ? null : request.words())
             + parameter("after", request.after())

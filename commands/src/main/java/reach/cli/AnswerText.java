@@ -40,10 +40,7 @@ public final class AnswerText {
               .orElseThrow();
       int rankWidth = String.valueOf(plan.segments().size()).length();
       String row = "%" + rankWidth + "s" + ("  %" + width + "s").repeat(3) + "  %s";
-      List<SegmentList.Entry> picks =
-          plan.segments().stream()
-              .map(pick -> new SegmentList.Entry(pick.id(), pick.size(), pick.name(), pick.cpm()))
-              .toList();
+      List<SegmentList.Entry> picks = plan.segments().stream().map(AnswerText::entryOf).toList();
       List<String> described =
           plan.cost() == null
               ? DetailText.lines(picks)
@@ -67,6 +64,18 @@ public final class AnswerText {
     }
     lines.addAll(summary(plan, k));
     return lines;
+  }
+
+  private static SegmentList.Entry entryOf(PlanAnswer.Pick pick) {
+    return new SegmentList.Entry(
+        pick.id(),
+        pick.size(),
+        pick.name(),
+        pick.cpm(),
+        pick.inSeed(),
+        pick.index(),
+        pick.indexLow(),
+        pick.indexHigh());
   }
 
   static Optional<String> unmatched(PlanAnswer plan) {
@@ -93,12 +102,13 @@ public final class AnswerText {
             List.of(
                 "rank,segment,size,gain,reach,snapshot,estimated"
                     + (described ? ",name,cpm" : "")
-                    + (plan.cost() == null ? "" : ",cost")));
+                    + (plan.cost() == null ? "" : ",cost")
+                    + (plan.seeds() == null ? "" : SeedText.CSV_HEADINGS)));
     long reach = 0;
     for (PlanAnswer.Pick pick : plan.segments()) {
       reach += pick.gain();
       lines.add(
-          "%s,%s,%s,%s,%s,%s,%s%s%s"
+          "%s,%s,%s,%s,%s,%s,%s%s%s%s"
               .formatted(
                   lines.size(),
                   cell(pick.id()),
@@ -108,7 +118,8 @@ public final class AnswerText {
                   plan.snapshot(),
                   !plan.exact(),
                   described ? DetailText.cells(pick.name(), pick.cpm()) : "",
-                  pick.cost() == null ? "" : "," + pick.cost().toPlainString()));
+                  pick.cost() == null ? "" : "," + pick.cost().toPlainString(),
+                  SeedText.cells(entryOf(pick))));
     }
     return lines;
   }
@@ -148,6 +159,15 @@ public final class AnswerText {
         (exact ? "" : "estimated ") + grouped(target));
   }
 
+  static String totalReach(long reach, long total, boolean exact) {
+    return String.format(
+        Locale.ROOT,
+        "In all, these segments hold %s%s, and %.1f%% of those are in the target.",
+        exact ? "" : "about ",
+        count(total, "household"),
+        100.0 * reach / Math.max(1, total));
+  }
+
   static String count(long count, String noun) {
     return grouped(count) + " " + noun + (count == 1 ? "" : "s");
   }
@@ -157,6 +177,9 @@ public final class AnswerText {
     int picked = plan.segments().size();
     if (plan.snapshot() == 0) {
       lines.add("Snapshot 0 holds no pairs. Add some with `reach load`.");
+    } else if (picked == 0 && plan.seeds() != null && plan.poolExhausted()) {
+      lines.add(
+          "No candidate that can be picked is like the seed. Lower --min-index or --min-overlap.");
     } else if (picked == 0) {
       lines.add(
           plan.unpriced() == null
@@ -194,6 +217,16 @@ public final class AnswerText {
                   isTooClose(plan, comparison.largestReach())
                       ? ", which is too close to tell from the plan"
                       : ""));
+    }
+    if (comparison != null && comparison.totalReach() != null && picked > 0) {
+      lines.add(
+          totalReach(
+              plan.reach(),
+              comparison.totalReach(),
+              Boolean.TRUE.equals(comparison.totalReachExact())));
+    }
+    if (plan.seeds() != null) {
+      plan.seeds().stream().map(SeedText::summary).forEach(lines::add);
     }
     quality(plan).ifPresent(lines::add);
     if (plan.cluster() != null && picked > 0) {

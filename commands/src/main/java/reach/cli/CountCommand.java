@@ -55,6 +55,9 @@ public final class CountCommand implements Callable<Integer> {
       description = "Show what each of up to 1,000 segments adds. --csv implies it.")
   private boolean breakdown;
 
+  @Option(names = "--compare", description = "Add the segments' reach outside the target too.")
+  private boolean compare;
+
   @Mixin private OutputOptions output;
 
   /// A priced plan is counted with its cost, unless a pick has lost its price since.
@@ -178,6 +181,7 @@ public final class CountCommand implements Callable<Integer> {
         skipUnknown || !planFiles.isEmpty(),
         breakdown || output.form() == Form.CSV,
         question.pricing(saved),
-        question.when());
+        question.when(),
+        compare);
   }
 }

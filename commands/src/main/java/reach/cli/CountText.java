@@ -33,6 +33,12 @@ final class CountText {
     if (target > 0) {
       lines.add(AnswerText.shareOfTarget(count.reach(), target, count.exact()));
     }
+    ReachAnswer.Comparison comparison = count.comparison();
+    if (comparison != null) {
+      lines.add(
+          AnswerText.totalReach(
+              count.reach(), comparison.totalReach(), comparison.totalReachExact()));
+    }
     return lines;
   }
 

@@ -26,18 +26,21 @@ final class DetailText {
         .toList();
   }
 
-  /// A heading, and then each segment's price, ID and name. A detail that none has gets no column.
+  /// A heading, and then each segment's share of a seed, price, ID and name. A detail that none has
+  /// gets no column.
   static List<String> lines(List<SegmentList.Entry> segments) {
     List<String> prices =
         column("cpm", segments, each -> each.cpm() == null ? "" : price(each.cpm()));
     List<String> ids = column("segment", segments, SegmentList.Entry::id);
     List<String> names = column("name", segments, each -> requireNonNullElse(each.name(), ""));
+    List<String> shares = SeedText.columns(segments);
     String priceFormat = widthOf(prices) == 0 ? "%s" : "%" + widthOf(prices) + "s  ";
     String namedFormat = "%-" + Math.min(WIDEST_ID, widthOf(ids)) + "s  %s";
     return IntStream.range(0, ids.size())
         .mapToObj(
             i ->
-                priceFormat.formatted(prices.get(i))
+                shares.get(i)
+                    + priceFormat.formatted(prices.get(i))
                     + (names.get(i).isEmpty()
                         ? ids.get(i)
                         : namedFormat.formatted(ids.get(i), names.get(i))))

@@ -64,6 +64,8 @@ public final class PlanCommand implements Callable<Integer> {
       showDefaultValue = NEVER)
   private List<Path> candidateFiles = new ArrayList<>();
 
+  @Mixin private LikeOptions like;
+
   @Option(
       names = "--exclude-prefix",
       paramLabel = "TEXT",
@@ -122,7 +124,8 @@ public final class PlanCommand implements Callable<Integer> {
 
   @Option(
       names = "--compare",
-      description = "Add the target's size, and the reach of the k largest segments.")
+      description =
+          "Add the target's size, the reach of the k largest segments, and the picks' reach outside the target too.")
   private boolean compare;
 
   @Option(
@@ -159,6 +162,7 @@ public final class PlanCommand implements Callable<Integer> {
     var lists = new IdLists(client, question.when());
     Selection candidates =
         narrowed(IdLists.decoded(prefixes), "--words", words, lists.of(candidate, candidateFiles));
+    candidates = like.likeness().map(candidates::like).orElse(candidates);
     Pricing billed = question.pricing();
     return new PlanRequest(
         k,

@@ -13,6 +13,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reach.api.SearchRequest;
+import reach.api.SeedCount;
 import reach.api.SegmentList;
 import reach.base.Words;
 import reach.cli.OutputOptions.Form;
@@ -43,11 +44,13 @@ public final class SegmentsCommand implements Callable<Integer> {
       showDefaultValue = NEVER)
   private String prefix = "";
 
+  @Mixin private LikeOptions like;
+
   @Option(
       names = "--limit",
       paramLabel = "N",
       description =
-          "Show the N largest, up to 1,000. Default: 20, or with --csv every match, by ID.")
+          "Show the N largest, or of the highest index, up to 1,000. Default: 20, or with --csv every match, by ID.")
   private @Nullable Integer limit;
 
   @Option(
@@ -76,7 +79,8 @@ public final class SegmentsCommand implements Callable<Integer> {
             requireNonNullElse(limit, all ? LARGEST_PAGE : USUAL_LIMIT),
             all ? requireNonNullElse(after, "") : after,
             pin.snapshot,
-            pin.cluster);
+            pin.cluster,
+            like.likeness().orElse(null));
     try (ReachClient client = connection.open()) {
       if (form == Form.JSON) {
         Terminal.json(client.segmentsJson(request));
@@ -91,14 +95,17 @@ public final class SegmentsCommand implements Callable<Integer> {
 
   private static void printCsv(ReachClient client, SearchRequest request, boolean all) {
     SegmentList page = client.segments(request);
-    Terminal.result("segment,size,name,cpm");
+    SeedCount seed = page.seed();
+    Terminal.result("segment,size,name,cpm" + (seed == null ? "" : SeedText.CSV_HEADINGS));
+    Optional.ofNullable(seed).flatMap(SeedText::sampled).ifPresent(Terminal::note);
     while (true) {
       for (SegmentList.Entry each : page.segments()) {
         Terminal.result(
             AnswerText.cell(each.id())
                 + ","
                 + each.size()
-                + DetailText.cells(each.name(), each.cpm()));
+                + DetailText.cells(each.name(), each.cpm())
+                + SeedText.cells(each));
       }
       Optional<SearchRequest> next = request.following(page);
       // A reader such as `head` may have gone.
@@ -123,11 +130,14 @@ public final class SegmentsCommand implements Callable<Integer> {
                 AnswerText.count(list.matches(), "segment"),
                 AnswerText.count(list.pairs(), "pair"),
                 list.snapshot()));
+    Optional.ofNullable(list.seed()).map(SeedText::summary).ifPresent(Terminal::result);
     if (list.next() != null) {
       Terminal.result(
           "For more, give the last ID to --after, and add --snapshot " + list.snapshot());
     } else if (after == null && list.matches() > shown.size()) {
-      Terminal.result("These are the largest. --csv lists them all.");
+      Terminal.result(
+          (list.seed() == null ? "These are the largest." : "These have the highest index.")
+              + " --csv lists them all.");
     }
   }
 }

@@ -74,7 +74,8 @@ public final class SearchQuery implements Query<SegmentList> {
     return pairs;
   }
 
-  private int[] firstAfter(byte[] after, int count, RoaringBitmap pool) {
+  /// The first so many of some segments whose IDs follow one, in order.
+  public int[] firstAfter(byte[] after, int count, RoaringBitmap pool) {
     var first = new TreeMap<byte[], Integer>(Arrays::compareUnsigned);
     names.offerInOrder(
         pool,

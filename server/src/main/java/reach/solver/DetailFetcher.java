@@ -129,10 +129,7 @@ final class DetailFetcher implements Shards.Filter {
     fetch(list.segments().stream().map(SegmentList.Entry::id));
     return list.withSegments(
         list.segments().stream()
-            .map(
-                each ->
-                    new SegmentList.Entry(
-                        each.id(), each.size(), nameOf(each.id()), cpmOf(each.id())))
+            .map(each -> each.withDetails(nameOf(each.id()), cpmOf(each.id())))
             .toList());
   }
 

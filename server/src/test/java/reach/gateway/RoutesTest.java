@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.PlanAnswer;
+import reach.api.PlanRequest;
 import reach.api.ReachRequest;
 import reach.api.SearchRequest;
 import reach.api.Target;
@@ -67,7 +68,11 @@ class RoutesTest extends WithGateway {
         """
         {"k": 3, "candidates": {"prefixes": [""], "words": "a b"}, "exclude": {"segments": ["x"]},
          "include": ["i"], "target": {"all_of": ["a", ["b", "c"]], "none_of": ["d"]},
-         "exact": true, "compare": true, "prove": true}"""
+         "exact": true, "compare": true, "prove": true}""",
+        "{\"k\": 1, \"candidates\": {\"like\": {\"all_of\": [\"a\"]}}}",
+        """
+        {"k": 1, "candidates": [{"prefixes": ["p"]}, {"words": "w", "min_index": 1.5,
+         "min_overlap": 7, "like": {"all_of": ["a", ["b", "c"]], "none_of": ["d"]}}]}"""
       })
   void aPlanQuotesItsQuestionWithoutItsPin(String question) {
     String pinned = "{\"snapshot\": 3, \"timeout_ms\": 60000, " + question.substring(1);
@@ -76,6 +81,7 @@ class RoutesTest extends WithGateway {
 
     assertThat(answer.get("question")).isEqualTo(Json.MAPPER.readTree(question));
     assertThat(server.asked)
+        .filteredOn(PlanRequest.class::isInstance)
         .last()
         .isEqualTo(Json.MAPPER.treeToValue(answer, PlanAnswer.class).question());
   }
@@ -126,6 +132,12 @@ class RoutesTest extends WithGateway {
             "snapshot=-1",
             "snapshot=",
             "snapshot=9223372036854775808",
+            "like=",
+            "min_index=2",
+            "min_index=-1&like=a",
+            "min_index=NaN&like=a",
+            "min_overlap=0&like=a",
+            "min_overlap=2147483648&like=a",
             "prefix=%FF",
             "prefix=%C3",
             "prefix=" + "x".repeat(257))) {
@@ -133,6 +145,37 @@ class RoutesTest extends WithGateway {
           .contains(query.substring(0, query.indexOf('=')));
     }
     assertThat(server.asked).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'candidates': {'like': {}}",
+        "'candidates': {'like': 'a'}",
+        "'candidates': {'prefixes': ['a'], 'min_index': 2}",
+        "'candidates': {'like': {'all_of': ['a']}, 'min_index': -1}",
+        "'candidates': {'like': {'all_of': ['a']}, 'min_index': 1e999999}",
+        "'candidates': {'like': {'all_of': ['a']}, 'min_overlap': 0}",
+        "'exclude': {'like': {'all_of': ['a']}}"
+      })
+  void aBadSeedIsRefused(String field) {
+    String body = "{'k': 1, %s}".formatted(field).replace('\'', '"');
+    assertThat(problem(server.post("/v1/plans", body), 400)).containsPattern("like|min_");
+    assertThat(server.asked).isEmpty();
+  }
+
+  @Test
+  void theReachOutsideATargetIsCountedOnTheAnswersSnapshot() {
+    String compared = "\"compare\": true, \"target\": {\"all_of\": [\"t\"]}}";
+    var total =
+        new ReachRequest(List.of("a"), Target.EVERYONE, false, new When(7L, null, 30_000))
+            .skippingUnknown();
+    for (String start : List.of("{\"k\": 1, ", "{\"segments\": [\"a\"], ")) {
+      String path = start.contains("segments") ? "/v1/reach" : "/v1/plans";
+      JsonNode answer = json(server.post(path, start + compared), 200);
+      assertThat(answer.at("/comparison/total_reach").asInt()).isEqualTo(100);
+      assertThat(server.asked).last().isEqualTo(total);
+    }
   }
 
   @Test

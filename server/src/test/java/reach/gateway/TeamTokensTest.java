@@ -118,6 +118,17 @@ class TeamTokensTest extends WithStores {
   }
 
   @Test
+  void aSearchsSeedNeedsAPlannerWhoseSegmentItIs() {
+    String planner = team("planner");
+    assertThat(
+            json(call("GET /v1/segments?like=crm/1", planner, ""), 403).get("forbidden_segments"))
+        .hasToString("[\"crm/1\"]");
+    problem(call("GET /v1/segments?like=acme/1", team("producer"), ""), 403);
+    assertThat(server.asked).isEmpty();
+    json(call("GET /v1/segments?like=acme/1", planner, ""), 200);
+  }
+
+  @Test
   void aChangeToAWiderPrefixIsRefused() {
     json(server.upload(PAIRS + "acme/1,h\nacme-rival/1,h\n"), 200);
     String token = team("producer");

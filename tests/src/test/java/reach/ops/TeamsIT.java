@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import reach.api.Likeness;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.Pricing;
@@ -105,6 +106,14 @@ class TeamsIT extends WithCluster {
     asFeed("delete", "acme/cars").succeeded();
     asFeed("revert", "--to", before, "--prefix", "acme/").succeeded();
     assertThat(count("acme/bikes")).isEqualTo(20);
+    assertThat(
+            launch("segments",
+                    "--like=acme/cars",
+                    "--min-overlap=9",
+                    "--prefix=acme/",
+                    "--snapshot=" + before)
+                .succeeded())
+        .containsPattern("20 +9 +5.\\d\\d +1.00 +acme/bikes");
     assertThat(asFeed("load", pairs("acme-secret/cars")).err()).contains("outside the token's");
     assertThat(asFeed("delete", "--prefix", "acme").err()).contains("outside the token's");
   }
@@ -139,9 +148,18 @@ class TeamsIT extends WithCluster {
     // An unknown ID with the text of one of the team's prefixes.
     plans.add(
         plan(new Selection(List.of("a"), List.of()), new Selection(List.of(), List.of("acme/"))));
+    Likeness like = Likeness.of("geo/ohio").withMinIndex(BigDecimal.ZERO).withMinOverlap(1);
+    plans.add(plan(Selection.NONE.like(like), Selection.NONE));
+    plans.add(plan(new Selection(List.of("a", "secret/"), List.of()).like(like), Selection.NONE));
+    assertThat(
+            client
+                .plan(plan(new Selection(List.of("none/"), List.of()).like(like), Selection.NONE))
+                .segments())
+        .isEmpty();
     for (String words : WORDS) {
       for (String prefix : PREFIXES) {
         answers.add(lasting(client.segments(new SearchRequest(prefix, words, 2))));
+        answers.add(lasting(client.segments(new SearchRequest(prefix, words, 2).like(like))));
         SegmentList page =
             client.segments(new SearchRequest(prefix, words, 1, "acme/u", null, null));
         answers.add(lasting(page));
@@ -176,6 +194,7 @@ class TeamsIT extends WithCluster {
   private static ObjectNode lasting(Object answer) {
     ObjectNode json = Json.MAPPER.valueToTree(answer);
     json.withObjectProperty("comparison").remove("target_households");
+    json.path("segments").forEach(segment -> ((ObjectNode) segment).remove("index"));
     return json.without(List.of("snapshot", "sketch", "question"));
   }
 }

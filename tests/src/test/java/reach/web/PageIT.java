@@ -145,6 +145,36 @@ class PageIT {
   }
 
   @Test
+  void aSeedListsSegmentsByIndexAndNarrowsAPlanItsLinkAndItsFile() {
+    ingest(rows("geo/ohio", 80, 81)); // a saved plan is named after its snapshot
+    browser.find("#like").sendKeys("geo/ohio", Keys.ENTER);
+    browser.find("#min_overlap").sendKeys("10");
+    browser.find("#min_index").sendKeys("0,5");
+    browser.find("#list-alike").click();
+    browser.awaitText("#alike-title", "2 segments like");
+    assertThat(browser.texts("#alike-rows tr"))
+        .containsExactly("1 cars/used 60 50 2.50", "2 cars/new 100 20 0.60");
+
+    browser.find("#none_of").sendKeys("geo/ohio", Keys.ENTER);
+    run(5);
+    browser.awaitText("#total-note", "150 in all");
+    assertThat(browser.texts("#picks .id, #picks .index"))
+        .containsExactly("cars/new", "0.60", "cars/used", "2.50");
+
+    Path saved = save();
+    browser.open(sharedLink());
+    browser.awaitText("#seed-note", "60 households");
+    assertThat(browser.texts("#picks .id")).containsExactly("cars/new", "cars/used");
+    browser.open(page);
+    choose("#open", saved);
+    browser.awaitText("#opened-note", "Run the plan");
+    browser.find("#min_index").sendKeys(Keys.HOME, "2");
+    run(5);
+    browser.awaitText("#blank", "is like the seed");
+    assertThat(saved.toFile().delete()).isTrue();
+  }
+
+  @Test
   void questionCanBeAskedFromTheKeyboard() {
     browser.find("#pool").sendKeys("cars/");
     browser.awaitText("#pool-options", "all 3 segments");
@@ -707,7 +737,7 @@ class PageIT {
     browser.onPhone(
         () -> {
           browser.find("#pool").sendKeys("ads/", Keys.ENTER);
-          browser.find("#none_of").sendKeys(Keys.TAB);
+          browser.find("#like").sendKeys(Keys.TAB);
           browser.press("50.5", Keys.ENTER);
           // The browser has moved to the impressions, which a budget needs.
           browser.press("100", Keys.TAB, "30", Keys.TAB, Keys.ARROW_DOWN, Keys.TAB, Keys.ENTER);

@@ -14,17 +14,22 @@ import reach.manifest.Token;
 /// @param salt null for a token without prefixes. All such tokens share their keys and loads.
 /// @param bearer the [Token#sha256] of an issued token
 /// @param endMillis when the token expires
-public record Caller(Scope scope, @Nullable String salt, @Nullable String bearer, long endMillis) {
-  static final Caller UNLIMITED = new Caller(Scope.ALL, null, null, Long.MAX_VALUE);
+/// @param mayPlan whether it may learn how segments overlap
+public record Caller(
+    Scope scope, @Nullable String salt, @Nullable String bearer, long endMillis, boolean mayPlan) {
+  static final Caller UNLIMITED =
+      new Caller(Scope.ALL, null, null, Long.MAX_VALUE, /* mayPlan= */ true);
 
   /// 132 bits, in Base64.
   private static final int SIGNATURE_CHARACTERS = 22;
 
   static Caller of(Token token) {
     Token.Team team = token.team();
+    boolean mayPlan = Access.Right.PLAN.heldBy(token);
     return team == null
-        ? new Caller(Scope.ALL, null, token.sha256(), token.endMillis())
-        : new Caller(new Scope(team.prefixes()), team.salt(), token.sha256(), token.endMillis());
+        ? new Caller(Scope.ALL, null, token.sha256(), token.endMillis(), mayPlan)
+        : new Caller(
+            new Scope(team.prefixes()), team.salt(), token.sha256(), token.endMillis(), mayPlan);
   }
 
   /// The request as this token's.

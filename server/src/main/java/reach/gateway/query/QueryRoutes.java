@@ -2,8 +2,10 @@ package reach.gateway.query;
 
 import static reach.base.Checks.require;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -11,9 +13,13 @@ import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
 import reach.api.SearchRequest;
 import reach.api.SegmentList;
+import reach.api.Target;
 import reach.api.When;
 import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.base.Scope;
+import reach.gateway.http.Caller;
 import reach.gateway.http.ClusterName;
 import reach.gateway.http.Exchange;
 import reach.gateway.http.JsonBody;
@@ -37,7 +43,20 @@ public record QueryRoutes(Queries queries, ClusterName cluster) {
                 question.when(),
                 deadline -> queries.plan(question, exchange.tokenName(), deadline),
                 PlanAnswer::snapshot);
-    return Reply.ok(new ScopedPlan(request, scope).answer(solver).withCluster(cluster.get()));
+    Supplier<PlanAnswer> answer =
+        () -> withTotalReach(exchange, request, new ScopedPlan(request, scope).answer(solver));
+    return Reply.ok(onAKeptSnapshot(request.when(), answer).withCluster(cluster.get()));
+  }
+
+  private PlanAnswer withTotalReach(Exchange exchange, PlanRequest request, PlanAnswer plan) {
+    PlanAnswer.Comparison comparison = plan.comparison();
+    if (comparison == null || request.target().equals(Target.EVERYONE)) {
+      return plan;
+    }
+    List<String> picks = plan.segments().stream().map(PlanAnswer.Pick::id).toList();
+    When pin = pinned(request.when(), plan.snapshot());
+    return plan.withComparison(
+        comparison.with(totalReach(exchange, picks, plan.reach(), request.exact(), pin)));
   }
 
   public Reply reach(Exchange exchange) {
@@ -45,13 +64,57 @@ public record QueryRoutes(Queries queries, ClusterName cluster) {
     ReachRequest request =
         exchange.parseLists(
             json -> Questions.reach(json, exchange.caller().scope(), exchange::holdLists));
-    return Reply.ok(
-        solve(
-                exchange,
-                request.when(),
-                deadline -> queries.reach(request, exchange.tokenName(), deadline),
-                ReachAnswer::snapshot)
-            .withCluster(cluster.get()));
+    Supplier<ReachAnswer> answer =
+        () -> withTotalReach(exchange, request, count(exchange, request.comparing(false)));
+    return Reply.ok(onAKeptSnapshot(request.when(), answer).withCluster(cluster.get()));
+  }
+
+  private ReachAnswer withTotalReach(Exchange exchange, ReachRequest request, ReachAnswer count) {
+    if (!request.compare()) {
+      return count;
+    }
+    When pin = pinned(request.when(), count.snapshot());
+    return count.withComparison(
+        request.target().equals(Target.EVERYONE)
+            ? new ReachAnswer.Comparison(count.reach(), count.exact())
+            : totalReach(exchange, request.segments(), count.reach(), request.exact(), pin));
+  }
+
+  /// A count of its own, so that the solver may be that of either release.
+  private ReachAnswer.Comparison totalReach(
+      Exchange exchange, List<String> segments, long inTarget, boolean exact, When pin) {
+    if (segments.isEmpty()) {
+      return new ReachAnswer.Comparison(0, /* totalReachExact= */ true);
+    }
+    ReachAnswer all =
+        count(exchange, new ReachRequest(segments, Target.EVERYONE, exact, pin).skippingUnknown());
+    long total = all.exact() ? all.reach() : Math.max(inTarget, all.reach());
+    return new ReachAnswer.Comparison(total, all.exact());
+  }
+
+  private ReachAnswer count(Exchange exchange, ReachRequest request) {
+    return solve(
+        exchange,
+        request.when(),
+        deadline -> queries.reach(request, exchange.tokenName(), deadline),
+        ReachAnswer::snapshot);
+  }
+
+  private static When pinned(When asked, long snapshot) {
+    return new When(snapshot, null, asked.timeoutMs(), asked.cluster());
+  }
+
+  /// An answer of several queries pins the first one's snapshot. If the request pinned none and
+  /// that one expires, it starts over.
+  private static <A> A onAKeptSnapshot(When when, Supplier<A> answer) {
+    try {
+      return answer.get();
+    } catch (Refusal refusal) {
+      if (refusal.reason() != Reason.SNAPSHOT_EXPIRED || when.snapshot() != null) {
+        throw refusal;
+      }
+      return answer.get();
+    }
   }
 
   /// Ignoring one would answer another question than was meant.
@@ -76,6 +139,9 @@ public record QueryRoutes(Queries queries, ClusterName cluster) {
   public Reply search(Exchange exchange) {
     SearchRequest search =
         Search.parse(Objects.requireNonNullElse(exchange.context().queryString(), ""));
+    if (search.like() != null) {
+      checkSeed(search.like().seed().allOf().getFirst(), exchange.caller());
+    }
     return Reply.ok(
         solve(
                 exchange,
@@ -85,5 +151,14 @@ public record QueryRoutes(Queries queries, ClusterName cluster) {
                         search, exchange.caller().scope(), exchange.tokenName(), deadline),
                 SegmentList::snapshot)
             .withCluster(cluster.get()));
+  }
+
+  private static void checkSeed(String id, Caller caller) {
+    if (!caller.mayPlan()) {
+      throw new Refusal(Reason.FORBIDDEN, "a producer token may not search with like");
+    }
+    if (!caller.scope().covers(id)) {
+      throw new Refusal(Reason.FORBIDDEN, caller.scope().objectionTo(id), List.of(id));
+    }
   }
 }

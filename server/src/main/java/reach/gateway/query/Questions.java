@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import reach.api.Billing;
+import reach.api.Likeness;
 import reach.api.PlanRequest;
 import reach.api.Pricing;
 import reach.api.ReachRequest;
@@ -40,12 +41,17 @@ import reach.question.Question.Overlaps;
 public final class Questions {
   private static final Shape IDS = new Ids(0);
   private static final Shape ALL_OF = new Ids(Limits.ALTERNATIVE_LISTS);
-  private static final Shape SELECTION =
-      new JsonBody.OneOrList(
-          new Fields(
-              Map.of("prefixes", new JsonBody.Filter(), "segments", IDS, "words", new Text())),
-          Selection.MAX_PARTS,
-          "selections");
+  private static final Shape TARGET =
+      new Fields(Map.of("all_of", ALL_OF, "any_of", IDS, "none_of", IDS));
+  private static final Shape CANDIDATES =
+      selections(
+          Map.of(
+              "like",
+              TARGET,
+              "min_index",
+              new Decimal(),
+              "min_overlap",
+              new Whole(1, Integer.MAX_VALUE)));
   private static final Shape SNAPSHOT = new Whole(0, Long.MAX_VALUE);
 
   public static final Fields PLAN =
@@ -54,9 +60,9 @@ public final class Questions {
               "k",
               new Whole(1, Limits.K),
               "candidates",
-              SELECTION,
+              CANDIDATES,
               "exclude",
-              SELECTION,
+              selections(Map.of()),
               "include",
               IDS,
               "compare",
@@ -69,7 +75,15 @@ public final class Questions {
               new Flag()));
   public static final Fields REACH =
       withCommonFields(
-          Map.of("segments", IDS, "skip_unknown", new Flag(), "breakdown", new Flag()));
+          Map.of(
+              "segments",
+              IDS,
+              "skip_unknown",
+              new Flag(),
+              "breakdown",
+              new Flag(),
+              "compare",
+              new Flag()));
 
   private Questions() {}
 
@@ -88,7 +102,7 @@ public final class Questions {
             candidates,
             selection(body, "exclude"),
             body.ids("include"),
-            target(body),
+            target(body, "target"),
             body.flag("exact"),
             body.flag("compare"),
             body.flag("prove"),
@@ -113,12 +127,13 @@ public final class Questions {
     }
     return new ReachRequest(
         segments,
-        target(body),
+        target(body, "target"),
         body.flag("exact"),
         body.flag("skip_unknown"),
         body.flag("breakdown"),
         pricing(body),
-        when(body));
+        when(body),
+        body.flag("compare"));
   }
 
   private static void checkInclude(PlanRequest request) {
@@ -183,15 +198,33 @@ public final class Questions {
   private static Selection part(JsonBody body, String path) {
     List<String> words = SearchWords.split(path + ".words", body.text(path + ".words"));
     return new Selection(
-        body.ids(path + ".prefixes"), body.ids(path + ".segments"), String.join(" ", words));
+        body.ids(path + ".prefixes"),
+        body.ids(path + ".segments"),
+        String.join(" ", words),
+        List.of(),
+        likeness(body, path));
   }
 
-  private static Target target(JsonBody body) {
+  private static @Nullable Likeness likeness(JsonBody body, String path) {
+    Long overlap = body.whole(path + ".min_overlap");
+    if (!body.has(path + ".like")) {
+      require(
+          overlap == null && !body.has(path + ".min_index"),
+          path + " has min_index or min_overlap, which need like");
+      return null;
+    }
+    return new Likeness(
+        target(body, path + ".like"),
+        body.decimal(path + ".min_index"),
+        overlap == null ? null : Math.toIntExact(overlap));
+  }
+
+  private static Target target(JsonBody body, String path) {
     return new Target(
-        body.ids("target.all_of"),
-        body.ids("target.any_of"),
-        body.ids("target.none_of"),
-        body.innerLists("target.all_of"));
+        body.ids(path + ".all_of"),
+        body.ids(path + ".any_of"),
+        body.ids(path + ".none_of"),
+        body.innerLists(path + ".all_of"));
   }
 
   private static Pricing pricing(JsonBody body) {
@@ -219,9 +252,15 @@ public final class Questions {
     return new When(body.whole("snapshot"), body.whole("min_snapshot"), timeoutMs, cluster);
   }
 
+  private static Shape selections(Map<String, Shape> own) {
+    Map<String, Shape> all = new HashMap<>(own);
+    all.putAll(Map.of("prefixes", new JsonBody.Filter(), "segments", IDS, "words", new Text()));
+    return new JsonBody.OneOrList(new Fields(Map.copyOf(all)), Selection.MAX_PARTS, "selections");
+  }
+
   private static Fields withCommonFields(Map<String, Shape> own) {
     Map<String, Shape> all = new HashMap<>(own);
-    all.put("target", new Fields(Map.of("all_of", ALL_OF, "any_of", IDS, "none_of", IDS)));
+    all.put("target", TARGET);
     all.put("snapshot", SNAPSHOT);
     all.put("min_snapshot", SNAPSHOT);
     all.put("cluster", new Text());

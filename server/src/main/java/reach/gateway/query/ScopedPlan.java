@@ -90,11 +90,14 @@ record ScopedPlan(PlanRequest asked, Scope scope) {
   }
 
   private Selection narrowedPart(Selection selection) {
-    boolean wordsAlone = selection.prefixes().isEmpty() && !selection.words().isEmpty();
-    List<String> prefixes = wordsAlone ? scope.prefixes() : scope.narrow(selection.prefixes());
-    // Words that are left with no prefix would search every segment.
-    return new Selection(
-        prefixes, selection.segments(), prefixes.isEmpty() ? "" : selection.words());
+    boolean narrowsAll =
+        selection.namesNothing()
+            || (selection.prefixes().isEmpty() && !selection.words().isEmpty());
+    List<String> prefixes = narrowsAll ? scope.prefixes() : scope.narrow(selection.prefixes());
+    // Words or a seed that are left with nothing to narrow would narrow all segments.
+    var named =
+        new Selection(prefixes, selection.segments(), prefixes.isEmpty() ? "" : selection.words());
+    return selection.like() == null || named.namesNothing() ? named : named.like(selection.like());
   }
 
   /// What would be unmatched in the request as it was asked, if the scope were the whole cluster.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
+import java.math.BigDecimal;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -12,8 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import reach.api.Likeness;
 import reach.api.SearchRequest;
 import reach.api.SearchWords;
+import reach.api.Target;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
@@ -26,7 +29,16 @@ import reach.gateway.http.Limits;
 /// prefix.
 final class Search {
   private static final Set<String> PARAMETERS =
-      Set.of("prefix", "words", "limit", "after", "snapshot", "cluster");
+      Set.of(
+          "prefix",
+          "words",
+          "limit",
+          "after",
+          "snapshot",
+          "cluster",
+          "like",
+          "min_index",
+          "min_overlap");
   private static final String DEFAULT_LIMIT = "20";
   private static final String ENCODING_RULE =
       "prefix, words and the other parameters must be percent-encoded UTF-8";
@@ -50,14 +62,39 @@ final class Search {
         Integer.parseInt(limit),
         values.get("after"),
         snapshot(values.get("snapshot")),
-        values.get("cluster"));
+        values.get("cluster"),
+        likeness(values));
+  }
+
+  private static @Nullable Likeness likeness(Map<String, String> values) {
+    String seed = values.get("like");
+    String index = values.get("min_index");
+    String overlap = values.get("min_overlap");
+    if (seed == null) {
+      require(index == null && overlap == null, "min_index and min_overlap need like");
+      return null;
+    }
+    require(
+        index == null || index.matches("[0-9]{1,40}([.][0-9]{1,40})?([eE][+-]?[0-9]{1,2})?"),
+        "min_index must be a number from 0 up");
+    require(
+        overlap == null
+            || (overlap.matches("[1-9][0-9]{0,9}") && Long.parseLong(overlap) <= Integer.MAX_VALUE),
+        "min_overlap must be a whole number from 1 to " + Words.grouped(Integer.MAX_VALUE));
+    return new Likeness(
+        Target.of(checkedId("like", seed)),
+        index == null ? null : new BigDecimal(index),
+        overlap == null ? null : Integer.valueOf(overlap));
   }
 
   static String parseId(String query) {
-    String id = parameters(query, Set.of("id")).getOrDefault("id", "");
+    return checkedId("id", parameters(query, Set.of("id")).getOrDefault("id", ""));
+  }
+
+  private static String checkedId(String name, String id) {
     require(
         !id.isEmpty() && id.getBytes(UTF_8).length <= Limits.ID_BYTES,
-        "id must be 1 to " + Limits.ID_BYTES + " bytes");
+        name + " must be 1 to " + Limits.ID_BYTES + " bytes");
     return id;
   }
 
