@@ -34,4 +34,14 @@ It is not made exact merely because the plan's reach is: a small target's picks 
 
 ## Figures
 
-FIGURES
+100M wide pairs with 4.0M segments, on three nodes that share three cores, one request at a time. These are medians of two to five seeds, in ms of wait and then of all nodes' CPU. Plans have 300 picks.
+
+| the seed's households | a search | a plan with the seed as its target | a plan outside the seed | the same, on segments like the seed |
+|---|---|---|---|---|
+| 2,000 to 3,000 | 37; 80 | 31; 60 | 58; 110 | 58; 110 |
+| 16,000 to 34,000 | 99; 230 | 105; 220 | 63; 120 | 106; 190 |
+| 79,000, exact, and 118,000, sampled | 214; 415 | 140; 240 | 53; 85 | 292; 650 |
+| 236,000 to 271,000, sampled | 178; 370 | 145; 230 | 53; 110 | 204; 440 |
+
+So a search takes up to one and a half plans on the same households, and up to four of the easiest. Most of what is left is the shards' reading of rows.
+Every exact `in_seed` of the first 100 equalled an exact breakdown, and every bound held.

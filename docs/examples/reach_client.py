@@ -7,6 +7,7 @@ import http.client
 import io
 import itertools
 import json
+import math
 import pathlib
 import random
 import sys
@@ -23,6 +24,7 @@ class Refused(Exception):
     def __init__(self, status, problem):
         super().__init__(problem["detail"])
         self.status = status
+        self.type = problem.get("type", "")
         self.bad_rows = problem.get("bad_rows", [])
         self.unknown_segments = problem.get("unknown_segments", [])
         self.unpriced_segments = problem.get("unpriced_segments", [])
@@ -193,6 +195,37 @@ class Reach:
         A seed narrows candidates, as in {"like": {"all_of": ["crm/leads"]}, "min_index": 2}.
         """
         return self.ask("/v1/plans", question)
+
+    def curve(self, points, **question):
+        """The plans for so many evenly spaced budgets up to the question's, on one snapshot."""
+        last = self.plan(**question)
+        budgets = [question["budget"] * part / points for part in range(1, points)]
+        return [*filter(None, (self.plan_again(last, budget=budget) for budget in budgets)), last]
+
+    def plan_for(self, households, **question):
+        """The cheapest plan found to reach so many, or without impressions the shortest. If none does, the nearest."""
+        best, priced, too_little = self.plan(**{**question, "exact": True}), "impressions" in question, 0
+        for _ in range(20):
+            enough = best["cost"] if priced else len(best["segments"])
+            guess = (math.sqrt(too_little * enough) or enough / 2) if priced else (too_little + enough) // 2
+            if best["reach"] < households or guess <= too_little * (1.002 if priced else 1):
+                break
+            plan = self.plan_again(best, **{"budget" if priced else "k": guess})
+            if plan and plan["reach"] >= households:
+                best = plan
+            else:
+                too_little = guess
+        return best
+
+    def plan_again(self, plan, **changes):
+        """Asks a plan's question of its snapshot, with some changes. None if those leave no room for `include`."""
+        question = {**plan["question"], "snapshot": plan["snapshot"], "cluster": plan["cluster"], **changes}
+        try:
+            return self.plan(**question) if question["k"] >= len(question.get("include", [])) else None
+        except Refused as refusal:
+            if not refusal.type.endswith(":over-budget"):
+                raise
+            return None
 
     def count(self, segments, **question):
         """Takes the other fields of a count, such as target, impressions, skip_unknown, breakdown and compare."""

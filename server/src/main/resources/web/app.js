@@ -3,6 +3,7 @@
 import { showAlike } from "./alike.js";
 import { amountIn, checkAmount, fillAmount } from "./amounts.js";
 import * as api from "./api.js";
+import { planCurve, showCurve } from "./curve.js";
 import { Picker } from "./picker.js";
 import { downloadPlan, savePlan, showPlan, showUnmatched, unpricedNote } from "./plan.js";
 import { fromLink, fromRequest, LIMITS, limitsOf, pricingOf, SUMS, toLink, toRequest, withLabels } from "./question.js";
@@ -25,6 +26,8 @@ const seed = pickers.find((picker) => picker.field === "like");
 
 /** The plan on the screen: {question, answer, isPinned, compared?}, with the question pinned to its snapshot. */
 let shown = null;
+/** The plans for smaller budgets that go with it, or null. */
+let curve = null;
 /** The question that the plan or message on the screen is about, if any. */
 let answered = null;
 /** Whether a plan is being made that would replace the screen. */
@@ -235,6 +238,7 @@ function showAnswer(question, answer, isPinned) {
     showOnly("plan");
     byId("link-box").hidden = byId("overlap").hidden = true;
     showPlan(answer, question, isNarrowed ? "The link’s, with a smaller pool" : isPinned ? "Pinned by the link" : "The newest when it ran");
+    showCurve(curve, shown, openPoint);
     document.querySelector(".picks").scrollTop = 0;
     announce(`${count(answer.segments.length, "segment")} reach ${answer.exact ? "" : "about "}${count(answer.reach, "household")}`);
   }
@@ -271,6 +275,7 @@ async function run(ask, options) {
     question = await ask();
     const { saved, snapshot, cluster, exact } = question;
     const answer = await (saved ? replay(saved, { snapshot, cluster, exact }, signal) : api.plan(toRequest(question), signal));
+    if (!signal.aborted && !keepsPlan) curve = null;
     if (!signal.aborted) showAnswer(question, answer, isPinned);
   } catch (problem) {
     if (!signal.aborted) explain(problem, retry, keepsPlan);
@@ -294,12 +299,40 @@ function runForm() {
   run(() => Promise.all(pickers.map((picker) => picker.settle())).then(() => ({ ...readForm(), k, pricing })), { retry: runForm });
 }
 
-async function listAlike() {
-  if (!LIMITS.every((name) => byId(name).reportValidity())) return;
+/** Runs something other than a plan in place of any run, and passes on its problem. */
+async function whileBusy(work, onProblem) {
+  byId("cancelled").hidden = !isPlanning;
   cancel();
   const { signal } = (latestRun = new AbortController());
   setBusy(true);
-  try {
+  await work(signal).catch((problem) => signal.aborted || onProblem(problem));
+  if (!signal.aborted) setBusy(false);
+}
+
+function drawCurve() {
+  const work = async (signal) => {
+    curve = await planCurve(shown, signal);
+    byId("problem").hidden = true;
+    showCurve(curve, shown, openPoint);
+    byId("curve-rows").querySelector("[aria-current=true] button").focus();
+    announce(`Planned ${count(curve.length, "budget")}`);
+  };
+  whileBusy(work, (problem) => explain(problem, drawCurve, true));
+}
+
+/** A budget that buys nothing has no plan to open. */
+function openPoint({ question, answer }) {
+  if (answer.segments.length === 0) return announce("That budget buys nothing");
+  cancel();
+  fillAmount("budget", question.pricing.budget);
+  showAnswer(question, answer, shown.isPinned);
+  answered = question;
+  noteEdit();
+}
+
+function listAlike() {
+  if (!LIMITS.every((name) => byId(name).reportValidity())) return;
+  const work = async (signal) => {
     await seed.settle();
     const [{ text }] = seed.entries;
     const found = await api.alike(text, { min_index: 1, ...readForm().limits }, signal);
@@ -307,10 +340,8 @@ async function listAlike() {
     showOnly("alike");
     announce(byId("alike-title").textContent);
     reveal();
-  } catch (problem) {
-    if (!signal.aborted) explain(problem, listAlike);
-  }
-  if (!signal.aborted) setBusy(false);
+  };
+  whileBusy(work, (problem) => explain(problem, listAlike));
 }
 
 function countExactly() {
@@ -476,6 +507,7 @@ byId("download").addEventListener("click", () => downloadPlan(shown.answer));
 byId("save").addEventListener("click", () => savePlan(shown.answer));
 onSavedPlan("open", openPlan);
 onSavedPlan("compare", compareWith);
+byId("plan-curve").addEventListener("click", drawCurve);
 byId("exact").addEventListener("click", countExactly);
 byId("prove").addEventListener("click", prove);
 byId("sign-out").addEventListener("click", () => {

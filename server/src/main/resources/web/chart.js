@@ -3,11 +3,11 @@
 
 import { money, number } from "./text.js";
 
-const HEIGHT = 290;
+export const HEIGHT = 290;
 const WHOLE_STEPS = [1, 2, 5].flatMap((digit) => Array.from({ length: 11 }, (_, power) => digit * 10 ** power))
   .sort((a, b) => a - b);
 const compact = new Intl.NumberFormat("en-US", { notation: "compact", maximumFractionDigits: 2, maximumSignificantDigits: 3, roundingPriority: "morePrecision" });
-const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
+export const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
 /** The legend shows the figures under the pointer, or else the whole plan's. */
 const readout = (format) => (plot, value, series) => format(value ?? plot.data?.[series].at(-1) ?? 0);
@@ -23,6 +23,13 @@ function risingInCost(points) {
   return kept;
 }
 
+/** Reach, along money or else along the picks. */
+export function axes(isPriced) {
+  const axis = { stroke: colour("muted"), grid: { stroke: colour("line"), width: 1 }, ticks: { show: false } };
+  const figures = { ...axis, values: (_, ticks) => ticks.map(compact.format) };
+  return [isPriced ? figures : { ...axis, incrs: WHOLE_STEPS }, { ...figures, incrs: WHOLE_STEPS }];
+}
+
 export class Chart {
   #root;
   #plot;
@@ -35,8 +42,6 @@ export class Chart {
   }
 
   #options(isPriced) {
-    const axis = { stroke: colour("muted"), grid: { stroke: colour("line"), width: 1 }, ticks: { show: false } };
-    const figures = { ...axis, values: (_, ticks) => ticks.map(compact.format) };
     const line = (label, stroke, more) => ({ label, stroke: colour(stroke), value: whole, points: { show: false }, ...more });
     return {
       width: this.#root.clientWidth,
@@ -44,7 +49,7 @@ export class Chart {
       pxAlign: false,
       cursor: { y: false },
       scales: { x: { time: false }, y: { range: (_, __, most) => [0, most * 1.06] } },
-      axes: [isPriced ? figures : { ...axis, incrs: WHOLE_STEPS }, { ...figures, incrs: WHOLE_STEPS }],
+      axes: axes(isPriced),
       series: [
         isPriced ? { label: "Cost", value: readout(money) } : { label: "Segments", value: whole },
         line("Reach", "accent", { width: 2 }),

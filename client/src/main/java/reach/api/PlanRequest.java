@@ -2,6 +2,8 @@ package reach.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// A question for `POST /v1/plans`.
@@ -74,6 +76,33 @@ public record PlanRequest(
   public PlanRequest exactly() {
     return new PlanRequest(
         k, candidates, exclude, include, target, /* exact= */ true, compare, prove, pricing, when);
+  }
+
+  /// The same question, with a [PlanAnswer.Comparison].
+  public PlanRequest comparing() {
+    return new PlanRequest(
+        k, candidates, exclude, include, target, exact, /* compare= */ true, prove, pricing, when);
+  }
+
+  public PlanRequest withPicks(int k, List<String> include) {
+    return new PlanRequest(
+        k, candidates, exclude, List.copyOf(include), target, exact, compare, prove, pricing, when);
+  }
+
+  public PlanRequest withTarget(Target target) {
+    return new PlanRequest(
+        k, candidates, exclude, include, target, exact, compare, prove, pricing, when);
+  }
+
+  /// The same question without some segments that have no household, such as a refusal's [unknown
+  /// ones][reach.base.Refusal#segments]. It is empty if that leaves no candidate or no target.
+  public Optional<PlanRequest> without(Set<String> empty) {
+    Selection pool = candidates == null ? null : candidates.without(empty);
+    List<String> left = include.stream().filter(id -> !empty.contains(id)).toList();
+    if (Selection.NONE.equals(pool)) {
+      return Optional.empty();
+    }
+    return target.without(empty).map(withPool(pool, exclude).withPicks(k, left)::withTarget);
   }
 
   public PlanRequest withPool(@Nullable Selection candidates, Selection exclude) {

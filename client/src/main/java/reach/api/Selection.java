@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// The segments listed, and those whose ID starts with a prefix. In a plan it may instead be the
@@ -68,6 +69,28 @@ public record Selection(
     return anyOf.isEmpty()
         ? new Selection(prefixes, segments, words, anyOf, like)
         : anyOf(parts().stream().map(part -> part.like(like)).toList());
+  }
+
+  /// The same segments, without naming some that have no household. A part goes if it listed only
+  /// those, or its seed needs one.
+  Selection without(Set<String> empty) {
+    return anyOf(parts().stream().map(part -> part.partWithout(empty)).toList());
+  }
+
+  private Selection partWithout(Set<String> empty) {
+    var left =
+        new Selection(
+            prefixes, segments.stream().filter(id -> !empty.contains(id)).toList(), words);
+    Likeness seeded = like;
+    if (seeded == null || (left.namesNothing() && !namesNothing())) {
+      return left;
+    }
+    return seeded
+        .seed()
+        .without(empty)
+        .filter(seed -> !seed.equals(Target.EVERYONE))
+        .map(seed -> left.like(new Likeness(seed, seeded.minIndex(), seeded.minOverlap())))
+        .orElse(NONE);
   }
 
   /// Whether it has no prefixes, segments or words.

@@ -23,6 +23,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import reach.api.AllowedSegment;
 import reach.api.BatchOption;
+import reach.api.BudgetCurve;
 import reach.api.CommitReceipt;
 import reach.api.DetailReceipt;
 import reach.api.DigestCase;
@@ -32,6 +33,7 @@ import reach.api.Erasure;
 import reach.api.ErasureStatus;
 import reach.api.ExpiryRule;
 import reach.api.FormSetting;
+import reach.api.Goal;
 import reach.api.IssuedToken;
 import reach.api.Likeness;
 import reach.api.LoadSize;
@@ -146,6 +148,17 @@ public final class ReachClient implements AutoCloseable {
       }
       throw refusal;
     }
+  }
+
+  /// Plans so many evenly spaced budgets, up to the request's own, on one snapshot.
+  public BudgetCurve curve(PlanRequest request, int points) {
+    return new PlanLoops(this::plan).curve(request, points);
+  }
+
+  /// Looks for the cheapest plan that reaches a goal, or without impressions for the shortest, on
+  /// one snapshot. The request's `k` and budget are limits. It takes up to about 20 plans.
+  public Goal.Result planFor(Goal goal, PlanRequest request) {
+    return new PlanLoops(this::plan).goal(request, goal);
   }
 
   public ReachAnswer reach(ReachRequest request) {

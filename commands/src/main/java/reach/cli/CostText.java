@@ -59,7 +59,7 @@ final class CostText {
   }
 
   /// With two decimals, or all of them for a sum under 1.
-  private static String money(@Nullable BigDecimal given) {
+  static String money(@Nullable BigDecimal given) {
     BigDecimal sum = requireNonNull(given).stripTrailingZeros();
     return sum.compareTo(BigDecimal.ONE) < 0 && sum.scale() > 2
         ? sum.toPlainString()

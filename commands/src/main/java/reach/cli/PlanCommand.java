@@ -1,5 +1,7 @@
 package reach.cli;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
@@ -7,16 +9,26 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import reach.api.BudgetCurve;
+import reach.api.Goal;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.Pricing;
 import reach.api.SearchWords;
 import reach.api.Selection;
+import reach.api.Target;
+import reach.api.When;
+import reach.base.Json;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.cli.OutputOptions.Form;
 import reach.client.ReachClient;
 
@@ -27,13 +39,24 @@ import reach.client.ReachClient;
     sortOptions = false,
     abbreviateSynopsis = true)
 public final class PlanCommand implements Callable<Integer> {
+  private static final PlanRequest BLANK =
+      new PlanRequest(
+          300,
+          null,
+          Selection.NONE,
+          List.of(),
+          Target.EVERYONE,
+          /* exact= */ false,
+          /* compare= */ false,
+          When.NOW);
+
   @Mixin private ConnectionOptions connection;
 
   @Option(
       names = {"-k", "--k"},
       paramLabel = "K",
-      description = "The most segments to pick.")
-  private int k = 300;
+      description = "The most segments to pick. Default: 300.")
+  private @Nullable Integer k;
 
   @Option(
       names = {"--prefix", "--candidate-prefix"},
@@ -120,7 +143,32 @@ public final class PlanCommand implements Callable<Integer> {
       description = "The most that the plan may cost. It needs --impressions.")
   private @Nullable BigDecimal budget;
 
+  @Option(
+      names = "--curve",
+      paramLabel = "N",
+      description = "Plan N budgets up to --budget, and print what each buys.")
+  private @Nullable Integer points;
+
+  @Option(
+      names = "--goal",
+      paramLabel = "GOAL",
+      description =
+          "Find the cheapest plan that reaches a share of the target, such as 60%%, or so many households. Without --impressions, find the fewest picks.")
+  private @Nullable String goal;
+
   @Mixin private QuestionOptions question;
+
+  @Option(
+      names = "--from",
+      paramLabel = "FILE",
+      description =
+          "Ask the question of a plan saved with --json. Other options add to its lists, and replace its pool and its numbers.")
+  private @Nullable Path from;
+
+  @Option(
+      names = "--skip-unknown",
+      description = "Pass over the named segments that have no household, and list them.")
+  private boolean skipUnknown;
 
   @Option(
       names = "--compare",
@@ -142,38 +190,112 @@ public final class PlanCommand implements Callable<Integer> {
 
   private int plan() {
     Form form = output.form();
+    require(points == null || goal == null, "choose --curve or --goal, not both");
+    Goal wanted = goal == null ? null : Goal.parse(goal);
+    PlanRequest saved =
+        from == null ? BLANK : requireNonNull(SavedPlan.read(from).answer().question());
     try (ReachClient client = connection.open()) {
-      PlanRequest request = request(client);
-      if (form == Form.JSON) {
-        Terminal.json(client.planJson(request));
-      } else if (form == Form.CSV) {
-        PlanAnswer answer = client.plan(request);
+      for (PlanRequest request = request(client, saved); ; ) {
+        try {
+          if (points != null) {
+            printCurve(client.curve(request, points), points, form);
+          } else if (wanted != null) {
+            printGoal(client.planFor(wanted, request), request.k(), form);
+          } else if (form == Form.JSON) {
+            Terminal.json(client.planJson(request));
+          } else {
+            print(client.plan(request), request.k(), form);
+          }
+          return 0;
+        } catch (Refusal refusal) {
+          request = withoutUnknown(request, refusal);
+        }
+      }
+    }
+  }
+
+  /// Throws the refusal, unless it is of segments that can be skipped.
+  private PlanRequest withoutUnknown(PlanRequest request, Refusal refusal) {
+    if (!skipUnknown || refusal.reason() != Reason.UNKNOWN_SEGMENTS) {
+      throw refusal;
+    }
+    String unknown = AnswerText.someOf(refusal.segments());
+    PlanRequest left =
+        request
+            .without(Set.copyOf(refusal.segments()))
+            .filter(shorter -> !shorter.equals(request))
+            .orElseThrow(
+                () ->
+                    new Refusal(
+                        Reason.UNKNOWN_SEGMENTS,
+                        "no household is in %s, which leaves no pool or no target"
+                            .formatted(unknown)));
+    Terminal.note(Terminal.printable("Skipped: no household is in %s.".formatted(unknown)));
+    return left;
+  }
+
+  private static void print(PlanAnswer answer, int k, Form form) {
+    switch (form) {
+      case JSON -> Terminal.json(Json.write(answer));
+      case CSV -> {
         AnswerText.unmatched(answer).ifPresent(Terminal::note);
         AnswerText.csv(answer).forEach(Terminal::result);
         AnswerText.quality(answer).ifPresent(Terminal::note);
-      } else {
-        AnswerText.table(client.plan(request), k).forEach(Terminal::result);
       }
+      case TABLE -> AnswerText.table(answer, k).forEach(Terminal::result);
     }
-    return 0;
   }
 
-  private PlanRequest request(ReachClient client) {
+  private static void printCurve(BudgetCurve curve, int points, Form form) {
+    AnswerText.unmatched(curve.points().getLast().plan()).ifPresent(Terminal::note);
+    if (curve.points().size() < points) {
+      Terminal.note(
+          "Left out: %s too small for the included segments."
+              .formatted(AnswerText.count(points - curve.points().size(), "budget")));
+    }
+    switch (form) {
+      case JSON -> Terminal.json(Json.write(curve));
+      case CSV -> LoopText.csv(curve).forEach(Terminal::result);
+      case TABLE -> LoopText.table(curve).forEach(Terminal::result);
+    }
+  }
+
+  private static void printGoal(Goal.Result result, int k, Form form) {
+    if (!result.isReached()) {
+      AnswerText.unmatched(result.plan()).ifPresent(Terminal::note);
+      throw new Refusal(Reason.CONFLICT, LoopText.unreached(result, k));
+    }
+    print(result.plan(), requireNonNull(result.plan().question()).k(), form);
+    Consumer<String> out = form == Form.TABLE ? Terminal::result : Terminal::note;
+    out.accept(LoopText.reached(result));
+  }
+
+  /// The options add to a saved question's lists, and replace its pool and its numbers.
+  private PlanRequest request(ReachClient client, PlanRequest saved) {
     var lists = new IdLists(client, question.when());
-    Selection candidates =
+    Selection named =
         narrowed(IdLists.decoded(prefixes), "--words", words, lists.of(candidate, candidateFiles));
-    candidates = like.likeness().map(candidates::like).orElse(candidates);
-    Pricing billed = question.pricing();
+    Selection pool =
+        named.equals(Selection.NONE) ? requireNonNullElse(saved.candidates(), named) : named;
+    Selection candidates = like.likeness().map(pool::like).orElse(pool);
+    Target target = question.target(client);
+    Pricing billed = question.pricing(saved.pricing());
     return new PlanRequest(
-        k,
+        requireNonNullElse(k, saved.k()),
         candidates.equals(Selection.NONE) ? null : candidates,
-        exclusions(lists.exclusions(exclude, excludeFiles)),
-        lists.of(include, includeFiles),
-        question.target(client),
-        question.exact(),
-        compare,
-        prove,
-        new Pricing(maxCpm, billed.impressions(), billed.billing(), budget),
+        saved.exclude().or(exclusions(lists.exclusions(exclude, excludeFiles))),
+        Stream.concat(saved.include().stream(), lists.of(include, includeFiles).stream()).toList(),
+        saved.target().equals(Target.EVERYONE)
+            ? target
+            : target.equals(Target.EVERYONE) ? saved.target() : saved.target().and(target),
+        question.exact() || saved.exact(),
+        compare || saved.compare(),
+        prove || saved.prove(),
+        new Pricing(
+            maxCpm == null ? saved.pricing().maxCpm() : maxCpm,
+            billed.impressions(),
+            billed.billing(),
+            budget == null ? saved.pricing().budget() : budget),
         question.when());
   }
 

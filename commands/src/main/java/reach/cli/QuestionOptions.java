@@ -112,10 +112,6 @@ final class QuestionOptions {
     return impressions != null || billing != null;
   }
 
-  Pricing pricing() {
-    return pricing(Pricing.NONE);
-  }
-
   /// @param saved has the impressions and the billing for which there is no option
   Pricing pricing(Pricing saved) {
     return new Pricing(

@@ -67,6 +67,28 @@ class CommandsTest {
   }
 
   @Test
+  void optionsAddToASavedQuestionsListsAndReplaceItsNumbers() throws IOException {
+    String saved =
+        planWith(
+            """
+            "question": {"k": 7, "candidates": {"prefixes": ["p/"], "like": {"all_of": ["l"]}},
+             "exclude": {"segments": ["e"]}, "target": {"any_of": ["t"]}, "impressions": 3, "budget": 9}""");
+    String file = Files.writeString(folder.resolve("plan.json"), saved).toString();
+
+    Run again = run(new PlanCommand(), 200, PLAN, "--from", file, "--budget=5", "--include=i");
+
+    assertThat(Json.MAPPER.readTree(again.request()))
+        .isEqualTo(
+            Json.MAPPER.readTree(
+                """
+                {"k": 7, "exclude": {"prefixes": [], "segments": ["e"]}, "include": ["i"],
+                 "candidates": {"prefixes": ["p/"], "segments": [],
+                                "like": {"all_of": ["l"], "any_of": [], "none_of": []}},
+                 "target": {"all_of": [], "any_of": ["t"], "none_of": []}, "impressions": 3,
+                 "budget": 5, "exact": false, "compare": false, "timeout_ms": 30000}"""));
+  }
+
+  @Test
   void tableSpellsOutControlCharacters() throws IOException {
     assertThat(run(new PlanCommand(), 200, PLAN, "-k", "3").out())
         .isEqualTo(

@@ -107,7 +107,8 @@ class TeamsIT extends WithCluster {
     asFeed("revert", "--to", before, "--prefix", "acme/").succeeded();
     assertThat(count("acme/bikes")).isEqualTo(20);
     assertThat(
-            launch("segments",
+            launch(
+                    "segments",
                     "--like=acme/cars",
                     "--min-overlap=9",
                     "--prefix=acme/",

@@ -766,6 +766,18 @@ class PageIT {
     describe("ads/fair,,20\n");
     browser.open(link);
     browser.awaitText("#cost", "40.00");
+    browser.find("#plan-curve").sendKeys(Keys.ENTER);
+    browser.awaitText("#curve-rows", "50.50 40.00 60 2");
+    assertThat(browser.texts("#curve-rows tr"))
+        .hasSize(10)
+        .contains("15.15 0.00 0 0", "25.25 20.00 40 1", "45.45 40.00 60 2");
+    browser.find("#curve-rows tr:nth-child(5) button").sendKeys(Keys.ENTER);
+    browser.awaitText("#cost-note", "of 25.25");
+    assertThat(browser.texts("#picks .id, #stale")).containsExactly("", "ads/cheap");
+    browser.find("#curve-rows tr:last-child button").sendKeys(Keys.ENTER);
+    browser.awaitText("#cost-note", "of 50.50");
+    browser.find("#curve-chart .u-over").click();
+    browser.awaitText("#cost-note", "of 25.25");
     browser.open(page);
     choose("#open", saved);
     browser.awaitText("#cost", "60.00");

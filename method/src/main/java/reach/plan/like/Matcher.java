@@ -27,7 +27,8 @@ import reach.sketch.Sketch;
 
 /// Counts a seed's households in each segment of a pool. It is made while the sizes stand still.
 final class Matcher {
-  /// A seed whose rows hold this many pairs is counted whole. Of any other, half as many are sampled, which takes about as long as a plan.
+  /// A seed whose rows hold this many pairs is counted whole. Of any other, half as many are
+  /// sampled, which takes about as long as a plan.
   static final long EXACT_PAIRS = 10_000_000;
 
   /// A larger pool is not sent to the shards, which then send whole rows.
