@@ -58,6 +58,7 @@ final class Reconciler {
   private final LagDetector lagging;
   private final Backpressure backpressure;
   private final Spooling spooling;
+  private final RepairLimits repairs;
   private final Capacity capacity = new Capacity();
   private Optional<PreviousRound> last = Optional.empty();
   private Deadline notBefore;
@@ -79,6 +80,7 @@ final class Reconciler {
     lagging = new LagDetector(ages, dead);
     backpressure = new Backpressure(ages, dead);
     spooling = new Spooling(host);
+    repairs = new RepairLimits(host.scheduler(), dead);
     notBefore = host.scheduler().after(Duration.ZERO);
     continuousUntil = notBefore;
   }
@@ -120,13 +122,17 @@ final class Reconciler {
     LagDetector.Verdict lag = lagging.update(observation);
     List<Move> planned = GroupMoves.plan(observation, gone, lag, capacity);
     List<Move> held = planned.stream().filter(move -> dropsUncompared(move, observation)).toList();
-    List<Move> moves = planned.stream().filter(move -> !held.contains(move)).toList();
+    RepairLimits.Verdict limited =
+        repairs.update(
+            observation, gone, planned.stream().filter(move -> !held.contains(move)).toList());
+    List<Move> moves = limited.moves();
     Optional<String> unservable =
         new Servability(observation, host.config().sharding(), unservable().isEmpty()).obstacle();
     ClusterStatus status =
         Statuses.of(host.config(), observation, !moves.isEmpty(), unservable)
             .withWarnings(room.warnings())
             .withWarnings(lag.warnings())
+            .withWarnings(limited.warnings())
             .withWarnings(held.stream().map(Reconciler::awaited).distinct().toList())
             .withWarnings(planned.isEmpty() ? stuckDrains(observation) : List.of())
             .withWarnings(planned.isEmpty() ? keptForItsDomain(observation, gone) : List.of())

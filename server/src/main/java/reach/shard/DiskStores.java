@@ -2,18 +2,25 @@ package reach.shard;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.change.Change;
 import reach.manifest.Slot;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.store.Donors;
+import reach.store.Scrub;
 import reach.store.Store;
 import reach.store.details.DetailMender;
 import reach.store.engine.LsmStore;
 import reach.store.engine.mend.Mender;
+import reach.store.engine.state.FileCheck;
+import reach.store.file.StoreFile;
 import reach.store.legacy.Conversion;
 
 /// The stores of a real node, in this release's format or in 0.3.0's.
@@ -49,6 +56,23 @@ public final class DiskStores implements StoreOpener {
   @Override
   public long householdsIn(Path folder, String identity, long room) throws IOException {
     return LsmStore.householdsIn(folder, identity, room);
+  }
+
+  @Override
+  public FileChecks checks(Path folder, String identity, List<String> names) throws IOException {
+    var checks = new HashMap<String, FileCheck>();
+    for (FileCheck check : LsmStore.checksIn(folder, identity)) {
+      checks.put(String.valueOf(check.file().path().getFileName()), check);
+    }
+    if (!Set.copyOf(names).containsAll(checks.keySet())) {
+      throw new Refusal(Reason.DAMAGED, "a copy of " + identity + " lacks a file");
+    }
+    return name -> checks.containsKey(name) ? checks.get(name).inParts() : () -> Scrub.Stage.DONE;
+  }
+
+  @Override
+  public boolean neverChanges(Path file) {
+    return StoreFile.at(file).filter(it -> it.kind() == StoreFile.Kind.RUN).isPresent();
   }
 
   @Override

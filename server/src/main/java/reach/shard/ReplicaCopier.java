@@ -1,12 +1,12 @@
 package reach.shard;
 
-import static reach.base.Checks.require;
-
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -14,143 +14,116 @@ import reach.cluster.Member;
 import reach.runtime.Host;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
-import reach.store.Scrub;
-import reach.store.Store;
 
-/// Copies a replica from a [ReplicaSource], at a rate that leaves both nodes room for queries. An
-/// interrupted copy starts again.
-///
-/// A call is given up after a fixed time, however much of its reply has come. So chunks start
-/// small, grow while they come quickly, and shrink after one that is slow or fails.
+/// Copies replicas from a [ReplicaSource], one at a time. Each has other files, so a copy can go on
+/// after an interruption only from the same source.
 final class ReplicaCopier {
-  private static final long BYTES_PER_MILLI = 80_000;
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaCopier.class);
 
-  private static final int LEAST_CHUNK_BYTES = 16 << 10;
+  /// One can check while the other waits for a sync.
+  private static final int CHECKERS = 2;
+
+  enum Result {
+    /// The staged store is synced, and all its files have passed their checks.
+    STAGED,
+
+    /// It would not fit on this node's disk, and nothing is staged.
+    NO_ROOM,
+
+    /// It got further than any earlier attempt, so it should be [resumed][#interrupted].
+    INTERRUPTED
+  }
+
+  record Copy(int group, Member source) {}
+
+  /// The most that any attempt at a group has left staged.
+  private record Furthest(int group, long bytes) {}
 
   private final Host host;
-  private final StoreOpener opener;
-  private final QueryLoad queries;
-  private final LongSupplier heapRoom;
-  private int chunkBytes = LEAST_CHUNK_BYTES;
+  private final StagedCopy.Means means;
+  private final ReplicaFolders folders;
+  private @Nullable Copy interrupted;
+  private @Nullable Furthest furthest;
 
-  /// @param heapRoom see [Replicas#roomToOpen]
-  ReplicaCopier(Host host, StoreOpener opener, QueryLoad queries, LongSupplier heapRoom) {
-    this.heapRoom = heapRoom;
+  ReplicaCopier(Host host, StoreOpener opener, QueryLoad queries, ReplicaFolders folders) {
     this.host = host;
-    this.opener = opener;
-    this.queries = queries;
+    this.folders = folders;
+    means =
+        new StagedCopy.Means(host, opener, queries, host.scheduler().pool("copy-check", CHECKERS));
   }
 
-  /// Stages a synced and verified store at snapshot `atLeast` or later. No folder is made before a
-  /// source has offered its files.
+  /// The last attempt, if it is worth going on with.
+  Optional<Copy> interrupted() {
+    return Optional.ofNullable(interrupted);
+  }
+
+  /// Drops what is staged, as no copy is needed.
+  void clear() throws IOException {
+    interrupted = null;
+    furthest = null;
+    folders.clearStage();
+  }
+
+  /// Stages a store at snapshot `atLeast` or later. No folder is made or cleared before a source
+  /// has offered its files.
   ///
   /// @param offered runs once it has
-  /// @return false, with nothing written, if the copy would not fit on this node's disk
   /// @throws IOException if this node's disk fails; the source's faults are refusals
-  boolean copy(Member source, int group, long atLeast, ReplicaFolders folders, Runnable offered)
-      throws IOException {
-    byte[] reply =
-        ask(
-            source,
-            ReplicaSource.ACQUIRE,
-            new ReplicaSource.Acquire(group, atLeast),
-            Timing.BRIEF_TIMEOUT);
-    ReplicaSource.Offer offer = Versioned.read(reply, ReplicaSource.Offer.class);
+  Result copy(Copy copy, long atLeast, Runnable offered) throws IOException {
+    interrupted = null;
+    ReplicaSource.Offer offer = acquire(copy, atLeast);
     offered.run();
-    boolean damaged = false;
+    StagedCopy staged = null;
     try {
-      Path folder = folders.stage();
-      long bytes = offer.files().stream().mapToLong(ReplicaSource.File::bytes).sum();
-      if (host.disk().spareBytes(folder) < bytes) {
-        return false;
+      Path folder = folders.resumeStage();
+      staged = new StagedCopy(means, copy.source, offer, folder);
+      if (host.disk().spareBytes(folder) < staged.missingBytes()) {
+        clear();
+        return Result.NO_ROOM;
       }
-      for (int file = 0; file < offer.files().size(); file++) {
-        copyFile(source, offer, file, folder);
-      }
-      damaged = true;
-      verify(folder, group, atLeast);
-      damaged = false;
-      return true;
+      return fill(copy, staged, folder, atLeast);
     } finally {
-      var _ =
-          send(
-              source,
-              ReplicaSource.RELEASE,
-              new ReplicaSource.Release(offer.lease(), group, damaged),
-              host.scheduler().after(Timing.BRIEF_TIMEOUT));
+      boolean damaged = staged != null && staged.sourceIsSuspect();
+      var release = new ReplicaSource.Release(offer.lease(), copy.group, damaged);
+      var _ = send(copy, ReplicaSource.RELEASE, release, briefly());
     }
   }
 
-  private void copyFile(Member source, ReplicaSource.Offer offer, int index, Path folder)
-      throws IOException {
-    ReplicaSource.File file = offer.files().get(index);
-    require(file.name().matches("\\w[\\w.-]*"), "a source sent a bad file name");
-    Path target = folder.resolve(file.name());
-    Runnable giveWay = queries.givingWay();
-    long offset = 0;
-    do {
-      long most = Math.min(chunkBytes, file.bytes() - offset);
-      Deadline pace = host.scheduler().after(Duration.ofMillis(most / BYTES_PER_MILLI));
-      byte[] chunk = readChunk(source, offer, index, offset);
-      host.disk().append(target, chunk);
-      offset += chunk.length;
-      host.scheduler().pause(pace.remaining());
-      giveWay.run();
-    } while (offset < file.bytes());
-    host.disk().sync(target);
-  }
-
-  private byte[] readChunk(Member source, ReplicaSource.Offer offer, int index, long offset) {
-    int length = (int) Math.min(chunkBytes, offer.files().get(index).bytes() - offset);
-    var read = new ReplicaSource.Read(offer.lease(), index, offset, length);
-    Deadline quick = host.scheduler().after(Timing.ATTEMPT_TIMEOUT.dividedBy(4));
-    byte[] chunk;
+  private Result fill(Copy copy, StagedCopy staged, Path folder, long atLeast) throws IOException {
+    String identity = ReplicaFolders.identity(host.config().clusterId(), copy.group);
+    long best = furthest != null && furthest.group == copy.group ? furthest.bytes : 0;
     try {
-      chunk = ask(source, ReplicaSource.READ, read, Timing.ATTEMPT_TIMEOUT);
+      staged.fill(identity);
     } catch (Refusal refusal) {
-      if (length <= LEAST_CHUNK_BYTES) {
+      if (staged.sourceIsSuspect() || staged.keptBytes() <= best) {
         throw refusal;
       }
-      chunkBytes = LEAST_CHUNK_BYTES;
-      return readChunk(source, offer, index, offset);
+      LOG.info("A copy from {} will be resumed: {}", copy.source.name(), refusal.detail());
+      interrupted = copy;
+      furthest = new Furthest(copy.group, staged.keptBytes());
+      return Result.INTERRUPTED;
     }
-    if (chunk.length != length) {
-      throw new Refusal(Reason.DAMAGED, "a file of a replica is shorter than its source said");
+    furthest = null;
+    if (means.opener().newestSlot(folder, identity).snapshot() < atLeast) {
+      throw new Refusal(Reason.DAMAGED, "a copied replica is older than its source said");
     }
-    if (quick.passed()) {
-      chunkBytes = Math.max(LEAST_CHUNK_BYTES, length / 2);
-    } else if (length == chunkBytes) {
-      chunkBytes = Math.min(ReplicaSource.CHUNK_BYTES, 2 * length);
-    }
-    return chunk;
+    return Result.STAGED;
   }
 
-  private void verify(Path folder, int group, long atLeast) throws IOException {
-    String identity = ReplicaFolders.identity(host.config().clusterId(), group);
-    long room = heapRoom.getAsLong();
-    if (opener.householdsIn(folder, identity, room) > room) {
-      // It will stay closed, and counts as a copy only once it has been opened and scrubbed.
-      return;
-    }
-    try (Store copy = opener.open(folder, identity)) {
-      Runnable giveWay = queries.givingWay();
-      Scrub scrub = copy.scrub();
-      while (scrub.step() != Scrub.Stage.DONE) {
-        giveWay.run();
-      }
-      if (copy.flushed() < atLeast) {
-        throw new Refusal(Reason.DAMAGED, "a copied replica is older than its source said");
-      }
-    }
+  private ReplicaSource.Offer acquire(Copy copy, long atLeast) {
+    Deadline deadline = briefly();
+    var reply =
+        send(copy, ReplicaSource.ACQUIRE, new ReplicaSource.Acquire(copy.group, atLeast), deadline);
+    return Versioned.read(
+        host.scheduler().get(reply, deadline, copy.source.name()), ReplicaSource.Offer.class);
   }
 
-  private byte[] ask(Member source, String method, Object request, Duration timeout) {
-    Deadline deadline = host.scheduler().after(timeout);
-    return host.scheduler().get(send(source, method, request, deadline), deadline, source.name());
+  private Deadline briefly() {
+    return host.scheduler().afterStall(Timing.BRIEF_TIMEOUT);
   }
 
   private CompletableFuture<byte[]> send(
-      Member source, String method, Object request, Deadline deadline) {
-    return host.transport().call(source.rpc(), method, Versioned.write(request), deadline);
+      Copy copy, String method, Object request, Deadline deadline) {
+    return host.transport().call(copy.source.rpc(), method, Versioned.write(request), deadline);
   }
 }

@@ -10,8 +10,8 @@ import java.util.regex.Pattern;
 import reach.runtime.Disk;
 
 /// The folders under `shards`. A replica's is `<group>-<serial>`, and the highest serial counts. A
-/// new one is filled as `incoming`, which is never read after a restart. A replica that has a
-/// [note][DoubtedSegments] is renamed to `kept-<group>-<serial>` where it would be deleted.
+/// new one is filled as `incoming`, whose files count only once they are checked. A replica that
+/// has a [note][DoubtedSegments] is renamed to `kept-<group>-<serial>` where it would be deleted.
 public final class ReplicaFolders {
   private static final String ROOT = "shards";
   private static final Pattern NAME = Pattern.compile("(\\d{1,5})-(\\d{1,9})");
@@ -115,6 +115,11 @@ public final class ReplicaFolders {
   /// An empty folder to fill and then [#install].
   Path stage() throws IOException {
     clearStage();
+    return resumeStage();
+  }
+
+  /// The same folder, with whatever was left in it.
+  Path resumeStage() throws IOException {
     disk.createFolder(root);
     disk.createFolder(staging());
     return staging();

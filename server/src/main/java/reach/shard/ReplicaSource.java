@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import org.apache.commons.io.function.IOFunction;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -27,6 +28,10 @@ final class ReplicaSource {
   static final int CHUNK_BYTES = 2 << 20;
 
   private static final int MAX_LEASES = 4;
+
+  /// For all leases together, while queries take every core.
+  private static final int BUSY_BYTES_PER_MILLI = 80_000;
+
   private static final Duration LEASE_TIME = Duration.ofSeconds(15);
 
   /// @param atLeast the oldest snapshot from which the log can still be followed
@@ -45,12 +50,15 @@ final class ReplicaSource {
 
   private final Host host;
   private final Replicas replicas;
+  private final BooleanSupplier busy;
   private final Map<Long, Lease> leases = new ConcurrentSkipListMap<>();
 
   /// One thread, so that a lease is never read and released at once.
   private final Workers worker;
 
-  ReplicaSource(Host host, Replicas replicas) {
+  /// @param busy whether queries leave no core idle
+  ReplicaSource(Host host, Replicas replicas, BooleanSupplier busy) {
+    this.busy = busy;
     this.host = host;
     this.replicas = replicas;
     worker = new Workers(host.scheduler(), "shard-source", 1, 64);
@@ -95,6 +103,9 @@ final class ReplicaSource {
     leases.put(
         request.lease(),
         new Lease(lease.replica(), lease.checkpoint(), host.scheduler().after(LEASE_TIME)));
+    if (busy.getAsBoolean()) {
+      host.scheduler().pause(Duration.ofMillis(request.length() / BUSY_BYTES_PER_MILLI));
+    }
     Path file = lease.checkpoint().files().get(request.file());
     return lease
         .replica()

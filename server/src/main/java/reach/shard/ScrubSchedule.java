@@ -30,6 +30,12 @@ final class ScrubSchedule {
     nextStep = scheduler.after(Duration.ZERO);
   }
 
+  /// For a copy whose files this process has just checked. Call it before the first step.
+  void noteChecked() {
+    suspected.set(false);
+    verified = true;
+  }
+
   /// Whether this process has read all the files back.
   boolean isVerified() {
     return verified;

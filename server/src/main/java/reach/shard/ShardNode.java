@@ -76,9 +76,9 @@ public final class ShardNode implements AutoCloseable {
     replicas = new Replicas(host);
     diskHealth = new DiskHealth(host.scheduler());
     probe = DiskProbe.start(host, "shards");
-    source = new ReplicaSource(host, replicas);
     int cores = NodeHeap.usableCoresOf(host.scheduler().cores());
     lanes = new QueryLanes(host.scheduler(), Math.min(cores, MAX_QUERY_THREADS));
+    source = new ReplicaSource(host, replicas, lanes::takeEveryCore);
     queries = new QueryLoad(host.scheduler(), lanes::takeEveryCore);
     var routes =
         new StreamRoutes(host.config().sharding().groups(), manifest, host.hedger(), host.name());

@@ -43,6 +43,11 @@ final class StalledGroups {
     stalled = stalled.stream().filter(each -> each != group || isOver(each)).toList();
   }
 
+  /// A copy has been interrupted, further on than any before it.
+  void noteProgress(int group) {
+    waits.computeIfPresent(group, (_, _) -> begin(true));
+  }
+
   private Wait begin(boolean hadOffer) {
     Deadline limit = host.scheduler().after(Duration.ofSeconds(host.config().deadSeconds()));
     return new Wait(steps, limit, hadOffer);

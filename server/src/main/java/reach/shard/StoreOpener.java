@@ -12,6 +12,7 @@ import reach.manifest.Slot;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.store.Donors;
+import reach.store.Scrub;
 import reach.store.Store;
 import reach.store.details.DetailMender;
 import reach.store.legacy.Conversion;
@@ -38,6 +39,23 @@ public interface StoreOpener {
   /// `room` may be far too high.
   default long householdsIn(Path folder, String identity, long room) throws IOException {
     return 0;
+  }
+
+  /// The checks of a copy's files, each of which needs no other.
+  @FunctionalInterface
+  interface FileChecks {
+    Scrub of(String name);
+  }
+
+  /// For a copy of a [checkpoint][Store#checkpoint] of which only the last file has come. It
+  /// refuses if that is damaged, or needs a file that is not among the names.
+  default FileChecks checks(Path folder, String identity, List<String> names) throws IOException {
+    throw new UnsupportedOperationException("this kind of store cannot be copied");
+  }
+
+  /// Whether every sound file of this name has the same bytes, so that its copy can be resumed.
+  default boolean neverChanges(Path file) {
+    return false;
   }
 
   /// Mends a damaged store that is not open, and says whether it changed. It may refuse instead.

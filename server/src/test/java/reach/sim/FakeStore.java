@@ -119,6 +119,10 @@ class FakeStore implements Store {
   }
 
   private List<byte[]> read(Path file) throws IOException {
+    return read(disk, file, identity);
+  }
+
+  static List<byte[]> read(Disk disk, Path file, String identity) throws IOException {
     byte[] bytes = disk.read(file, 0, (int) disk.size(file));
     int end = bytes.length - 4;
     if (end < 0 || Checksum.of(bytes, 0, end) != ByteBuffer.wrap(bytes).getInt(end)) {

@@ -21,9 +21,11 @@ import reach.manifest.client.ManifestClient;
 import reach.manifest.machine.ManifestMachine;
 import reach.names.NameLookup;
 import reach.node.StorageRoles;
+import reach.runtime.Disk;
 import reach.runtime.Host;
 import reach.shard.ReplicaFolders;
 import reach.shard.StoreOpener;
+import reach.store.Scrub;
 import reach.store.Store;
 
 /// One machine: a disk, and the process that is running on it, if any.
@@ -283,6 +285,21 @@ final class SimNode {
       @Override
       public Store open(Path folder, String identity) throws IOException {
         return opener.open(folder, identity);
+      }
+
+      @Override
+      public FileChecks checks(Path folder, String identity, List<String> names) {
+        Disk disk = host.disk();
+        return name ->
+            () -> {
+              var _ = FakeStore.read(disk, folder.resolve(name), identity);
+              return Scrub.Stage.DONE;
+            };
+      }
+
+      @Override
+      public boolean neverChanges(Path file) {
+        return true;
       }
 
       @Override

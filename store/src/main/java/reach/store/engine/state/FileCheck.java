@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import reach.store.Scrub;
 import reach.store.file.Frames;
 import reach.store.file.StoreFile;
 import reach.store.run.PageCache;
@@ -26,10 +27,19 @@ public record FileCheck(StoreFile file, long pagedBytes, long bytes) {
   }
 
   public void checkAll() throws IOException {
-    long offset = 0;
-    do {
-      offset = checkPart(offset);
-    } while (offset < bytes);
+    inParts().finish();
+  }
+
+  public Scrub inParts() {
+    return new Scrub() {
+      private long offset;
+
+      @Override
+      public Stage step() throws IOException {
+        offset = checkPart(offset);
+        return offset < bytes ? Stage.FILES : Stage.DONE;
+      }
+    };
   }
 
   /// Returns where the next part starts.
