@@ -4,6 +4,7 @@ import static reach.base.Checks.require;
 
 import java.util.Arrays;
 import java.util.List;
+import reach.wire.Gaps;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
@@ -158,27 +159,16 @@ public record Lists(int[] starts, int[] entries) {
   private boolean writeGaps(WireWriter out) {
     out.writeVarint(entries.length);
     int[] gaps = new int[Math.min(entries.length, GAPS_AT_ONCE)];
-    int[] before = new int[gaps.length];
     for (int from = 0, list = 0; from < entries.length; from += gaps.length) {
       int count = Math.min(gaps.length, entries.length - from);
-      // The compiler vectorises the subtraction only if both sides have the same index.
       int skipped = from == 0 ? 1 : 0;
-      System.arraycopy(entries, from, gaps, 0, count);
-      System.arraycopy(entries, from + skipped - 1, before, skipped, count - skipped);
-      for (int i = 0; i < count; i++) {
-        gaps[i] -= before[i] + 1;
-      }
+      Gaps.between(entries, from + skipped, count - skipped, gaps, skipped);
       for (; start(list) < from + count; list++) {
         gaps[start(list) - from] = 0;
       }
-      int signs = 0;
-      for (int i = 0; i < count; i++) {
-        signs |= gaps[i];
-      }
-      if (signs < 0) {
+      if (!out.writePackedPart(gaps, count)) {
         return false;
       }
-      out.writePackedPart(gaps, count);
     }
     return true;
   }

@@ -1,6 +1,7 @@
 package reach.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static reach.base.Checks.require;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -83,47 +84,52 @@ public final class WireWriter {
   /// Writes non-negative values in blocks, each with as few bits a value as its largest needs.
   public void writePacked(int[] values, int count) {
     writeVarint(count);
-    writePackedPart(values, count);
+    require(writePackedPart(values, count), "a packed value is negative");
   }
 
   /// Writes some of the values of [#writePacked], after their count. Every part but the last must
-  /// be whole blocks.
-  public void writePackedPart(int[] values, int count) {
-    int from = 0;
-    for (; from + PACKED_BLOCK <= count; from += PACKED_BLOCK) {
-      writeWholeBlock(values, from);
+  /// be whole blocks. It gives up, and returns false, at a negative value.
+  public boolean writePackedPart(int[] values, int count) {
+    for (int from = 0; from < count; from += PACKED_BLOCK) {
+      int length = Math.min(PACKED_BLOCK, count - from);
+      boolean vectors = Simd.ENABLED && length == PACKED_BLOCK;
+      int bits = vectors ? VectorPacking.bitsIn(values, from) : bitsIn(values, from, length);
+      if (bits < 0) {
+        return false;
+      }
+      int width = Integer.SIZE - Integer.numberOfLeadingZeros(bits | 1);
+      int at = startBlock(length, width);
+      if (vectors) {
+        VectorPacking.pack(values, from, width, buffer.array(), at);
+      } else {
+        packOneByOne(values, from, length, width, buffer.array(), at);
+      }
     }
-    if (from < count) {
-      int width = widthOf(values, from, count - from);
-      int at = startBlock(count - from, width);
-      pack(values, from, count, width, buffer.array(), at);
-    }
+    return true;
   }
 
-  private void writeWholeBlock(int[] values, int from) {
-    int width = widthOf(values, from, PACKED_BLOCK);
-    int at = startBlock(PACKED_BLOCK, width);
-    if (width <= WIDEST_IN_EIGHTS) {
-      packEights(values, from, width, buffer.array(), at);
-    } else if (width <= WIDEST_IN_PAIRS) {
-      packPairs(values, from, width, buffer.array(), at);
+  static void packOneByOne(int[] values, int from, int count, int width, byte[] bytes, int start) {
+    if (count < PACKED_BLOCK || width > WIDEST_IN_PAIRS) {
+      pack(values, from, from + count, width, bytes, start);
+    } else if (width > WIDEST_IN_EIGHTS) {
+      packPairs(values, from, width, bytes, start);
     } else {
-      pack(values, from, from + PACKED_BLOCK, width, buffer.array(), at);
+      packEights(values, from, width, bytes, start);
     }
   }
 
-  private static int widthOf(int[] values, int from, int count) {
-    int any = 1;
+  private static int bitsIn(int[] values, int from, int count) {
+    int any = 0;
     for (int i = 0; i < count; i++) {
       any |= values[from + i];
     }
-    return Integer.SIZE - Integer.numberOfLeadingZeros(any);
+    return any;
   }
 
   /// Writes a block's width and leaves room for its values. Returns where those go.
   private int startBlock(int count, int width) {
     int length = packedBytes(count, width);
-    ByteBuffer out = room(1 + length + 2 * Long.BYTES).put((byte) width);
+    ByteBuffer out = room(1 + length + VectorPacking.SLACK).put((byte) width);
     int at = out.position();
     out.position(at + length);
     return at;

@@ -1,10 +1,14 @@
 package reach.store;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.BitSet;
 
 /// Some lists or rows, each as ascending minor numbers. The one at a *place* is the [#values] from
 /// `starts[place]` up to `ends[place]`. They may lie in any order. It is reused, and its fields are
 /// open so that hot loops can fill it without a check for each value.
+///
+/// A dense list may be a *bitmap* instead. For each bucket that was read, that has [#intsOfABitmap]
+/// of the reader's [count][SnapshotReader#numbersIn], with a bit for each ordinal from the lowest.
 public final class PairBuffer {
   /// The values have this much room after the last, for a vector that starts there.
   public static final int SLACK = 16;
@@ -13,12 +17,21 @@ public final class PairBuffer {
   public int[] starts = IntArrays.EMPTY_ARRAY;
   public int[] ends = IntArrays.EMPTY_ARRAY;
 
+  /// The places that have bitmaps.
+  public final BitSet bitmaps = new BitSet();
+
   /// How many of the values are in use.
   public int size;
+
+  /// They make whole longs.
+  public static int intsOfABitmap(int households) {
+    return (households + Long.SIZE - 1) / Long.SIZE * 2;
+  }
 
   /// Makes room for this many lists or rows. Each must then be given its start and end.
   public void clear(int places) {
     size = 0;
+    bitmaps.clear();
     starts = IntArrays.grow(starts, places, 0);
     ends = IntArrays.grow(ends, places, 0);
   }

@@ -2,6 +2,7 @@ package reach.store;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import reach.question.Tally;
 
 /// One group's live pairs at one snapshot, by segment (*lists*) and by household (*rows*). It shows
@@ -27,7 +28,7 @@ public interface SnapshotReader extends AutoCloseable {
   long snapshot();
 
   /// A reader of the same pairs for another thread, if one is cheap to make. It need not be closed,
-  /// and must not be used once this one is.
+  /// and must not be used once this one is. It agrees with what [#numbersIn] has said so far.
   default Optional<SnapshotReader> fork() {
     return Optional.empty();
   }
@@ -83,6 +84,11 @@ public interface SnapshotReader extends AutoCloseable {
     return Arrays.stream(households).map(this::degree).toArray();
   }
 
+  /// The degrees of a few thousand consecutive numbers at most, which have all been given out.
+  default int[] degreesFrom(int household, int count) {
+    return degrees(IntStream.range(household, household + count).toArray());
+  }
+
   /// As [#approximateSizes]. A row that has become [long][#LONG_ROW] since is given as long.
   default int[] approximateDegrees(int[] households) {
     return degrees(households);
@@ -101,10 +107,10 @@ public interface SnapshotReader extends AutoCloseable {
   void rows(int[] households, Sink sink);
 
   /// As [#lists], for segments in any order and at least one bucket. Each list takes its segment's
-  /// place in the buffer. They may come from a cache, and be added to it.
+  /// place in the buffer, perhaps as a bitmap. They may come from a cache, and be added to it.
   void readLists(int[] segments, int firstBucket, int endBucket, PairBuffer out);
 
-  /// As [#readLists], for rows.
+  /// As [#readLists], for rows. None is a bitmap.
   void readRows(int[] households, PairBuffer out);
 
   /// How many of these segments' lists are in a cache, for choosing how to read.

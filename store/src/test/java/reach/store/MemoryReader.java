@@ -1,5 +1,6 @@
 package reach.store;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -12,7 +13,7 @@ import reach.question.Tally;
 import reach.sketch.Household;
 
 /// A copy of one snapshot of a [MemoryStore]. It refuses calls that break the interface's rules,
-/// and hands keys over a few at a time, as any store may.
+/// and hands keys over a few at a time, as any store may. Some of its lists are bitmaps.
 final class MemoryReader implements SnapshotReader {
   private static final int KEYS_AT_ONCE = 100;
 
@@ -105,6 +106,30 @@ final class MemoryReader implements SnapshotReader {
   @Override
   public void readLists(int[] segments, int firstBucket, int endBucket, PairBuffer out) {
     fill(segments, (one, sink) -> lists(one, firstBucket, endBucket, sink), out);
+    for (int place = 0; place < segments.length; place++) {
+      if ((segments[place] + snapshot) % 3 == 0 && out.length(place) > 0) {
+        makeBitmap(place, firstBucket, endBucket, out);
+      }
+    }
+  }
+
+  private void makeBitmap(int place, int firstBucket, int endBucket, PairBuffer out) {
+    int next = out.starts[place];
+    out.starts[place] = out.size;
+    for (int bucket = firstBucket; bucket < endBucket; bucket++) {
+      int ints = PairBuffer.intsOfABitmap(numbersIn[bucket]);
+      out.reserve(ints);
+      Arrays.fill(out.values, out.size, out.size + ints, 0);
+      for (;
+          next < out.ends[place] && HouseholdNumbers.bucket(out.values[next]) == bucket;
+          next++) {
+        int ordinal = HouseholdNumbers.ordinal(out.values[next]);
+        out.values[out.size + ordinal / Integer.SIZE] |= 1 << ordinal;
+      }
+      out.size += ints;
+    }
+    out.ends[place] = out.size;
+    out.bitmaps.set(place);
   }
 
   @Override

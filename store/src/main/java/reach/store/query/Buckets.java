@@ -39,7 +39,7 @@ final class Buckets {
     for (int i = 0, words = 0; i < count; i++) {
       int bucket = lowest + i;
       shifts[i] = words * Long.SIZE - HouseholdNumbers.of(bucket, 0);
-      words += chosen.get(bucket) ? (reader.numbersIn(bucket) + Long.SIZE - 1) >>> 6 : 0;
+      words += chosen.get(bucket) ? PairBuffer.intsOfABitmap(reader.numbersIn(bucket)) / 2 : 0;
       firstWords[i + 1] = words;
     }
   }

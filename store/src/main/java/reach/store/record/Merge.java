@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.wire.Simd;
 
 /// The ways to merge two sorted sequences of records.
 public enum Merge {

@@ -1,6 +1,7 @@
 package reach.store.record;
 
 import java.util.Arrays;
+import reach.wire.Simd;
 
 /// A record is one pair that was added or removed, as a long that is never negative:
 ///

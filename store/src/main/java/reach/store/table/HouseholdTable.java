@@ -349,6 +349,14 @@ public final class HouseholdTable {
     return (int) buckets[bucket(number)][2 * ordinal(number) + 1];
   }
 
+  /// Fills an array with the [#degree]s of consecutive numbers of one bucket.
+  void copyDegrees(int first, int[] out) {
+    long[] entries = buckets[bucket(first)];
+    for (int i = 0, at = 2 * ordinal(first) + 1; i < out.length; i++, at += 2) {
+      out[i] = (int) entries[at];
+    }
+  }
+
   /// Only for the thread that applies.
   public boolean isErased(int number) {
     return buckets[bucket(number)][2 * ordinal(number)] < 0;

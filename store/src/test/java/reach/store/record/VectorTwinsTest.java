@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import reach.wire.Simd;
 
 /// The vector loops over records give what their scalar twins do.
 class VectorTwinsTest {

@@ -2,6 +2,7 @@ package reach.store.engine.read;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.store.PairBuffer;
@@ -43,8 +44,9 @@ final class CachedReader {
   }
 
   /// @param majors distinct, in any order
-  void read(int[] majors, MinorRange range, PairBuffer out) {
-    out.clear(majors.length);
+  /// @param out has room for their places, and the bitmaps of those that need not be read
+  /// @param unkept the places of those that are not for this cache
+  void read(int[] majors, MinorRange range, BitSet unkept, PairBuffer out) {
     Found[] found = cache.read(majors, range, layers.snapshot(), layers.memory(), out);
     long[] rest = new long[majors.length];
     int count = 0;
@@ -53,11 +55,12 @@ final class CachedReader {
       count += found[place] == Found.EXACT ? 0 : 1;
     }
     if (count > 0) {
-      readRest(sorted(rest, count), count, found, range, out);
+      readRest(sorted(rest, count), count, found, range, unkept, out);
     }
   }
 
-  private void readRest(long[] rest, int count, Found[] found, MinorRange range, PairBuffer out) {
+  private void readRest(
+      long[] rest, int count, Found[] found, MinorRange range, BitSet unkept, PairBuffer out) {
     int[] majors = new int[count];
     Arrays.setAll(majors, i -> (int) (rest[i] >>> 32));
     int[] lengths = newestLengths(majors);
@@ -72,7 +75,8 @@ final class CachedReader {
       } else if (lengths[i] == 0) {
         out.finish(place, out.size);
         newest.add(rest[i]);
-      } else if (lengths[i] <= SHORT + MOST_WASTE * range.share() * lengths[i]
+      } else if (!unkept.get(place)
+          && lengths[i] <= SHORT + MOST_WASTE * range.share() * lengths[i]
           && admit(lengths[i])) {
         whole.add(rest[i]);
         wholeLengths.add(lengths[i]);
@@ -121,9 +125,7 @@ final class CachedReader {
     }
     cache.keep(majors, places, out, layers.memory().snapshot());
     for (int place : places) {
-      int from = out.starts[place];
-      out.starts[place] = range.startIn(out.values, from, out.ends[place]);
-      out.ends[place] = range.endIn(out.values, from, out.ends[place]);
+      range.cut(out, place);
     }
   }
 

@@ -5,16 +5,18 @@ import reach.store.tree.TreeName;
 
 /// One store's cached lists and rows. They are apart, so that long rows do not push out the lists,
 /// which save more for their size.
-public record Caches(PairCache lists, PairCache rows) {
-
-  /// @param capacity of each, in ints
+public record Caches(PairCache lists, PairCache rows, BitmapCache bitmaps) {
+  /// @param capacity half of all that they may take, in ints
   public static Caches of(IntSupplier capacity) {
     return new Caches(
-        new PairCache(TreeName.LISTS, capacity), new PairCache(TreeName.ROWS, capacity));
+        new PairCache(TreeName.LISTS, () -> capacity.getAsInt() / 8 * 7),
+        new PairCache(TreeName.ROWS, () -> capacity.getAsInt() / 8 * 6),
+        new BitmapCache(() -> capacity.getAsInt() / 8 * 3));
   }
 
   public void clear() {
     lists.clear();
     rows.clear();
+    bitmaps.clear();
   }
 }

@@ -34,12 +34,28 @@ final class Counts {
       records = index.records();
     }
 
-    int sum(int major) {
+    private void seek(int major) {
       long from = Records.of(major, 0);
       at =
           at > 0 && records[at - 1] >= from
               ? Records.search(records, 0, at, from)
               : Records.gallop(records, at, records.length, from);
+    }
+
+    /// Takes its changes out of the counts of consecutive majors.
+    void takeBack(int first, int[] counts) {
+      seek(first);
+      int next = at;
+      for (;
+          next < records.length && Records.major(records[next]) - first < counts.length;
+          next++) {
+        counts[Records.major(records[next]) - first] -= Records.sign(records[next]);
+      }
+      at = next;
+    }
+
+    int sum(int major) {
+      seek(major);
       int sum = 0;
       for (; at < records.length && Records.major(records[at]) == major; at++) {
         sum += Records.sign(records[at]);
@@ -126,6 +142,23 @@ final class Counts {
             ? Optional.empty()
             : DegreeWindow.over(majors, inMemory.size(), records);
     return window.isPresent() ? byPassing(majors, window.get()) : bySearching(majors);
+  }
+
+  /// The degrees of consecutive numbers in one bucket.
+  int[] degreesFrom(int household, int count) {
+    int[] degrees = new int[count];
+    while (!tables.degreesFrom(household, seen, degrees)) {
+      catchUp();
+    }
+    for (Cursor later : inMemory) {
+      later.takeBack(household, degrees);
+    }
+    for (SignCounter later : inRuns) {
+      for (int i = 0; i < count; i++) {
+        degrees[i] -= later.sum(household + i);
+      }
+    }
+    return degrees;
   }
 
   private int[] byPassing(int[] households, DegreeWindow window) {

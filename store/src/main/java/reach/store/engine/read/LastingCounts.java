@@ -24,9 +24,17 @@ final class LastingCounts {
   }
 
   int[] of(int[] majors) {
+    return lasting(() -> counts.of(majors));
+  }
+
+  int[] degreesFrom(int household, int count) {
+    return lasting(() -> counts.degreesFrom(household, count));
+  }
+
+  private int[] lasting(Supplier<int[]> read) {
     while (true) {
       try {
-        return counts.of(majors);
+        return read.get();
       } catch (Counts.Outdated _) {
         counts = afresh.get();
       }

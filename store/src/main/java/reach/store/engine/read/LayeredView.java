@@ -71,7 +71,7 @@ final class LayeredView {
   }
 
   /// Whether the later changes are few enough to be in memory.
-  private boolean isRecent() {
+  boolean isRecent() {
     return snapshot >= memory().recent().after();
   }
 

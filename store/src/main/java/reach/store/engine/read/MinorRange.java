@@ -3,6 +3,7 @@ package reach.store.engine.read;
 import static reach.store.HouseholdNumbers.BUCKETS;
 
 import reach.store.HouseholdNumbers;
+import reach.store.PairBuffer;
 
 /// The part of each list or row that is read: its minor numbers from `first` through `last`.
 public record MinorRange(int first, int last) {
@@ -18,6 +19,14 @@ public record MinorRange(int first, int last) {
         : new MinorRange(
             HouseholdNumbers.of(first, 0),
             HouseholdNumbers.of(end - 1, HouseholdNumbers.ordinal(-1) - 1));
+  }
+
+  int firstBucket() {
+    return HouseholdNumbers.bucket(first);
+  }
+
+  int endBucket() {
+    return HouseholdNumbers.bucket(last) + 1;
   }
 
   /// About what share of a list it holds.
@@ -36,6 +45,13 @@ public record MinorRange(int first, int last) {
 
   int endIn(int[] minors, int from, int to) {
     return last == Integer.MAX_VALUE ? to : search(minors, from, to, last + 1);
+  }
+
+  /// Cuts the whole list at a place to it.
+  void cut(PairBuffer lists, int place) {
+    int from = lists.starts[place];
+    lists.starts[place] = startIn(lists.values, from, lists.ends[place]);
+    lists.ends[place] = endIn(lists.values, from, lists.ends[place]);
   }
 
   /// Where a value would be if the minor numbers in `[from, to)` were evenly spread, as a list's

@@ -4,6 +4,7 @@ import static reach.store.engine.read.EntryRing.NONE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
@@ -19,8 +20,8 @@ import reach.store.tree.TreeName;
 /// Thread-safe.
 ///
 /// An entry has the minor numbers at one snapshot, its *base*, and a log of the changes around it. A
-/// reader patches them with the changes between the base and its own snapshot, in either direction.
-/// Readers also bring the logs up to date, so a store that nobody reads pays nothing. An entry whose
+/// reader patches them with the changes between the base and its own snapshot, in either direction,
+/// and makes the result the base if those were many. Readers also bring the logs up to date, so a store that nobody reads pays nothing. An entry whose
 /// log overflows has not been read for long, and is dropped.
 ///
 ///     header  the ring's, and then the fields below
@@ -38,6 +39,9 @@ final class PairCache {
     NEWEST,
     NOTHING
   }
+
+  /// A whole list or row at a snapshot, and where a reader's buffer has it.
+  private record Whole(int major, int snapshot, int from, int to) {}
 
   private static final int LENGTH = EntryRing.HEADER;
   private static final int CHANGES = LENGTH + 1;
@@ -61,6 +65,12 @@ final class PairCache {
 
   private static final int LONGEST_DISTANCE = 1 << 30;
 
+  /// Patching in a change for the next few readers takes as long as writing this many minors.
+  private static final int MINORS_A_CHANGE = 400;
+
+  /// Passing over this many changes takes as long as patching one in.
+  private static final int PASSED_A_CHANGE = 20;
+
   private final TreeName order;
   private final IntSupplier capacity;
   private final StampedLock lock = new StampedLock();
@@ -73,6 +83,9 @@ final class PairCache {
   private Recent recent = Recent.since(0);
 
   private long origin;
+
+  /// How often it has been emptied.
+  private long clearings;
 
   /// Keeps the loads that only warm the processor's cache from being optimised away.
   @SuppressWarnings("UnusedVariable")
@@ -96,8 +109,13 @@ final class PairCache {
   /// For when pairs have come without a new snapshot.
   void clear() {
     long stamp = lock.writeLock();
-    ring.clear();
+    dropAll();
     lock.unlockWrite(stamp);
+  }
+
+  private void dropAll() {
+    ring.clear();
+    clearings++;
   }
 
   int countKept(int[] majors) {
@@ -115,17 +133,20 @@ final class PairCache {
     }
   }
 
-  /// Puts a range of each list or row that is kept in the buffer, at its place in `majors`.
+  /// Puts a range of each list or row that is kept in the buffer, at its place in `majors`, unless
+  /// that has a bitmap.
   ///
   /// @param memory that of the reader's view
   Found[] read(int[] majors, MinorRange range, long snapshot, Memory memory, PairBuffer out) {
     catchUp(memory);
     Found[] found = new Found[majors.length];
-    IntArrayList stale = new IntArrayList();
+    List<Whole> bases = new ArrayList<>();
     int[] entries = new int[majors.length];
     var patch = new Patch();
+    long clearingsBefore;
     long stamp = lock.readLock();
     try {
+      clearingsBefore = clearings;
       ring.findAll(majors, majors.length, entries);
       int[] ints = ring.ints;
       for (int i = 0; i < majors.length; i++) {
@@ -133,21 +154,30 @@ final class PairCache {
           warm(entries, i, Math.min(majors.length, i + STAGE), range);
         }
         int entry = entries[i];
+        if (out.bitmaps.get(i)) {
+          found[i] = Found.EXACT;
+          continue;
+        }
         if (entry == NONE || memory.snapshot() - origin < ints[entry + OLDEST]) {
           found[i] = Found.NOTHING;
           continue;
         }
         found[i] = snapshot - origin >= ints[entry + OLDEST] ? Found.EXACT : Found.NEWEST;
         int at = (int) ((found[i] == Found.EXACT ? snapshot : memory.snapshot()) - origin);
-        if (copy(entry, at, range, patch, out, i)) {
-          stale.add(majors[i]);
+        int moved = endOfLog(entry, at);
+        if (isDue(entry, moved, range)) {
+          copy(entry, moved, MinorRange.WHOLE, patch, out, i);
+          bases.add(new Whole(majors[i], at, out.starts[i], out.ends[i]));
+          range.cut(out, i);
+        } else {
+          copy(entry, moved, range, patch, out, i);
         }
       }
     } finally {
       lock.unlockRead(stamp);
     }
-    if (!stale.isEmpty()) {
-      rebase(stale);
+    if (!bases.isEmpty()) {
+      rebase(bases, out.values, clearingsBefore);
     }
     return found;
   }
@@ -186,24 +216,28 @@ final class PairCache {
     return sum;
   }
 
-  /// Puts an entry's range at a snapshot in a buffer, and says whether it is due for a new base.
-  private boolean copy(
-      int entry, int at, MinorRange range, Patch patch, PairBuffer out, int place) {
+  /// Whether an entry should get a new base.
+  ///
+  /// @param moved where its changes through the reader's snapshot end
+  private boolean isDue(int entry, int moved, MinorRange range) {
+    int length = ring.ints[entry + LENGTH];
+    double spared = (moved - endOfBase(entry)) / 2.0 * (range.share() + 1.0 / PASSED_A_CHANGE);
+    return spared > 1 + (double) length / MINORS_A_CHANGE || roomIn(entry) < slackFor(length) / 2;
+  }
+
+  /// Puts an entry's range in a buffer, as the log up to `moved` leaves it.
+  private void copy(
+      int entry, int moved, MinorRange range, Patch patch, PairBuffer out, int place) {
     int[] ints = ring.ints;
     int base = endOfBase(entry);
-    patch.start(ints[entry + CHANGES]);
-    int redone = base;
-    for (int end = endOfLog(entry); redone < end && ints[redone] <= at; redone += 2) {
-      patch.add(ints[redone + 1], range);
+    patch.start(Math.abs(moved - base) / 2);
+    int undoing = moved < base ? (int) Records.REMOVAL : 0;
+    for (int i = Math.min(base, moved), stop = Math.max(base, moved); i < stop; i += 2) {
+      patch.add(ints[i + 1] ^ undoing, range);
     }
-    for (int undone = base; undone > entry + LOG && ints[undone - 2] > at; undone -= 2) {
-      patch.add(ints[undone - 1] ^ (int) Records.REMOVAL, range);
-    }
-    int length = ints[entry + LENGTH];
     int end = entry + ring.sizeOf(entry);
-    int first = range.startIn(ints, end - length, end);
-    patch.apply(ints, first, range.endIn(ints, end - length, end), out, place);
-    return roomIn(entry) < slackFor(length) / 2 || redone - base > 16 + length / 16;
+    int start = end - ints[entry + LENGTH];
+    patch.apply(ints, range.startIn(ints, start, end), range.endIn(ints, start, end), out, place);
   }
 
   /// Where the changes that an entry's base has end.
@@ -235,28 +269,38 @@ final class PairCache {
     return LEAST_SLACK + length / 4;
   }
 
-  /// Moves entries' bases to the newest snapshot, and drops the changes that are no longer recent.
-  private void rebase(IntArrayList majors) {
-    var minors = new PairBuffer();
-    var patch = new Patch();
+  /// Makes what a reader has patched the entries' bases. An entry that is short of room also drops
+  /// the changes that are no longer recent, and moves if that is not enough.
+  private void rebase(List<Whole> bases, int[] minors, long clearingsBefore) {
     int limit = capacity.getAsInt();
     long stamp = lock.writeLock();
     try {
-      int newest = (int) (through - origin);
-      for (int i = 0; i < majors.size(); i++) {
-        int entry = ring.find(majors.getInt(i));
-        if (entry != NONE) {
-          minors.clear(1);
-          boolean _ = copy(entry, newest, MinorRange.WHOLE, patch, minors, 0);
-          int oldest = (int) Math.max(ring.ints[entry + OLDEST], recent.after() - origin);
-          int[] log =
-              Arrays.copyOfRange(ring.ints, endOfLog(entry, oldest), endOfLog(entry, newest));
-          write(majors.getInt(i), minors, 0, newest, oldest, log, limit);
+      for (int i = 0; i < bases.size() && clearings == clearingsBefore; i++) {
+        Whole base = bases.get(i);
+        int entry = ring.find(base.major);
+        if (entry == NONE || ring.ints[entry + OLDEST] > base.snapshot) {
+          continue;
+        }
+        int length = base.to - base.from;
+        if (roomIn(entry) + ring.ints[entry + LENGTH] - length >= slackFor(length) / 2) {
+          setBase(entry, base, minors);
+        } else {
+          int oldest =
+              Math.clamp(recent.after() - origin, ring.ints[entry + OLDEST], base.snapshot);
+          int[] log = Arrays.copyOfRange(ring.ints, endOfLog(entry, oldest), endOfLog(entry));
+          write(base, minors, oldest, log, limit);
         }
       }
     } finally {
       lock.unlockWrite(stamp);
     }
+  }
+
+  private void setBase(int entry, Whole base, int[] minors) {
+    int length = base.to - base.from;
+    ring.ints[entry + LENGTH] = length;
+    ring.ints[entry + IN_BASE] = (endOfLog(entry, base.snapshot) - entry - LOG) / 2;
+    System.arraycopy(minors, base.from, ring.ints, entry + ring.sizeOf(entry) - length, length);
   }
 
   /// Keeps whole lists or rows that were read at a view's newest snapshot.
@@ -281,7 +325,8 @@ final class PairCache {
             addChanges(delta, majors[i], log);
           }
           int[] changes = log.isEmpty() ? IntArrays.EMPTY_ARRAY : log.toIntArray();
-          write(majors[i], pairs, places[i], base, base, changes, limit);
+          var read = new Whole(majors[i], base, pairs.starts[places[i]], pairs.ends[places[i]]);
+          write(read, pairs.values, base, changes, limit);
         }
       }
     } finally {
@@ -300,11 +345,10 @@ final class PairCache {
   }
 
   /// Writes an entry over the major's old one, if that leaves enough room.
-  private void write(
-      int major, PairBuffer pairs, int place, int base, int oldest, int[] log, int limit) {
-    int length = pairs.length(place);
+  private void write(Whole base, int[] minors, int oldest, int[] log, int limit) {
+    int length = base.to - base.from;
     int needed = LOG + log.length + length;
-    int entry = ring.find(major);
+    int entry = ring.find(base.major);
     if (entry == NONE || ring.sizeOf(entry) < needed + slackFor(length) * 3L / 4) {
       if (needed + slackFor(length) > limit / 2) {
         if (entry != NONE) {
@@ -312,16 +356,13 @@ final class PairCache {
         }
         return;
       }
-      entry = ring.add(major, needed + slackFor(length), limit);
+      entry = ring.add(base.major, needed + slackFor(length), limit);
     }
     int[] ints = ring.ints;
-    ints[entry + LENGTH] = length;
     ints[entry + CHANGES] = log.length / 2;
     ints[entry + OLDEST] = oldest;
     System.arraycopy(log, 0, ints, entry + LOG, log.length);
-    ints[entry + IN_BASE] = (endOfLog(entry, base) - entry - LOG) / 2;
-    int start = entry + ring.sizeOf(entry) - length;
-    System.arraycopy(pairs.values, pairs.starts[place], ints, start, length);
+    setBase(entry, base, minors);
   }
 
   /// Logs the changes through a view's newest snapshot, or starts again if some are no longer
@@ -339,7 +380,7 @@ final class PairCache {
         if (recent.after() > through
             || recent.records() > limit
             || memory.snapshot() - origin > LONGEST_DISTANCE) {
-          ring.clear();
+          dropAll();
           origin = memory.snapshot();
         }
         if (!ring.isEmpty()) {
@@ -349,7 +390,7 @@ final class PairCache {
       }
     } catch (RuntimeException | Error e) {
       // Some changes may be logged already, and would be logged again.
-      ring.clear();
+      dropAll();
       throw e;
     } finally {
       lock.unlockWrite(stamp);

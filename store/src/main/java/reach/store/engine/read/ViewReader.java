@@ -2,6 +2,7 @@ package reach.store.engine.read;
 
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
@@ -67,6 +68,7 @@ public final class ViewReader implements SnapshotReader {
     }
     var fork = new ViewReader(view, history, tables, snapshot, caches);
     fork.ownsView = false;
+    System.arraycopy(numbers, 0, fork.numbers, 0, numbers.length);
     return Optional.of(fork);
   }
 
@@ -98,6 +100,11 @@ public final class ViewReader implements SnapshotReader {
   @Override
   public int[] degrees(int[] households) {
     return layers.counts(TreeName.ROWS).of(households);
+  }
+
+  @Override
+  public int[] degreesFrom(int household, int count) {
+    return layers.counts(TreeName.ROWS).degreesFrom(household, count);
   }
 
   @Override
@@ -300,17 +307,35 @@ public final class ViewReader implements SnapshotReader {
 
   @Override
   public void readLists(int[] segments, int firstBucket, int endBucket, PairBuffer out) {
-    lists.read(segments, MinorRange.ofBuckets(firstBucket, endBucket), out);
+    out.clear(segments.length);
+    var range = MinorRange.ofBuckets(firstBucket, endBucket);
+    long least =
+        layers.isRecent() ? BitmapCache.leastSize(tables.households().numbers()) : Long.MAX_VALUE;
+    var unread = new BitSet();
+    for (int place = 0; place < segments.length; place++) {
+      if (tables.sizes().of(segments[place]) >= least) {
+        out.starts[place] = out.size;
+        boolean kept = caches.bitmaps().read(segments[place], range, layers, this::numbersIn, out);
+        out.ends[place] = out.size;
+        (kept ? out.bitmaps : unread).set(place);
+      }
+    }
+    lists.read(segments, range, unread, out);
+    for (int place = unread.nextSetBit(0); place >= 0; place = unread.nextSetBit(place + 1)) {
+      caches.bitmaps().keep(segments[place], range, layers, this::numbersIn, out, place);
+    }
   }
 
   @Override
   public void readRows(int[] households, PairBuffer out) {
-    rows.read(households, MinorRange.WHOLE, out);
+    out.clear(households.length);
+    rows.read(households, MinorRange.WHOLE, new BitSet(), out);
   }
 
   @Override
   public int cachedLists(int[] segments) {
-    return caches.lists().countKept(segments);
+    int[] sparse = Arrays.stream(segments).filter(each -> !caches.bitmaps().has(each)).toArray();
+    return segments.length - sparse.length + caches.lists().countKept(sparse);
   }
 
   @Override

@@ -1,4 +1,4 @@
-package reach.store.record;
+package reach.wire;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
