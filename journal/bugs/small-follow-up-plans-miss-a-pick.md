@@ -1,31 +1,38 @@
-# A plan of two to five picks on top of an earlier one can get 88% of greedy
+# A plan of two to five picks on top of an earlier one could get 88% of greedy
 
-**Open.** 0.8.0 gives the same answers.
+**Found by** an independent test of the planner, among chains of questions. 0.8.0 gives the same answers.
 
-**Found by** an independent test of the planner, among chains of questions.
+**How it showed.** The pool was every segment, `none_of` had up to some hundreds of an earlier plan's picks, and `k` was 2 to 5. On `wide` data with bands, at 30M to 40M pairs, 6 of 2,632 such plans were under 95%, the worst at 87.6%.
+One plan on `like` got 91.9%, and another question on `wide` got 94.8% with 5 of 60 hash seeds. None was proved, and every floor was true. `eb73e71e` has the program that replays the worst.
 
-**How it shows.** The pool is every segment, `none_of` has up to some hundreds of an earlier plan's picks, and `k` is 2 to 5. On `wide` data with bands, at 30M to 40M pairs, 6 of 2,632 such plans were under 95%: 87.6%, 90.6%, 92.7%, 92.9%, 93.8% and 94.5%.
-One plan on `like` got 91.9%. Another question on `wide` got 94.8% with 5 of 60 hash seeds. Their reaches are 160 to 1,300 households. None was proved, every floor was true, and the six get 100% with `prove`.
-Of 15,708 plans on a broader mix, only the one on `like` was under 95%.
+## Three causes
 
-In the worst, greedy's second pick adds about 255 households of its 14,953. The plan took one that adds 189, after four rounds and 4M pairs. The proof takes six rounds and 10M.
+1. **A plan forgot what it had found.** In the worst case, the first sketch had both of greedy's picks, on the whole target. Sizes left much in doubt, so the plan started again from a 5% sample of rows. That hid the second pick, and the next list came of those rows alone.
+   Reading the code had not suggested this. A trace of each draft showed it at once.
+2. **A screen read the stretch on which the earlier plan was chosen.** That plan took whatever looked good there, so the best segment that it left is one that this stretch hides.
+3. **Screens weighed only the expected loss.** They named no segment that was half a deviation under a pick, though the list had room for hundreds more. With two picks, a rival that leads by an eighth was then missed about one time in ten.
 
-**Likely causes,** by reading, and not traced:
+## Fix
 
-- With so few picks, one miss breaks the promise. A screen lets a segment that ties with the pick show about 35 times, so a rival that leads by a tenth falls under the cut about one time in seven. `Unread` weighs the expected loss, and not the odds of losing over 5%.
-- A screen reads the start of the circle, on which the earlier plan was chosen. A rival that was lucky there has been picked already, so those that are left show too seldom. Counts allow for that by `Hindsight`, and screens do not.
-  Four of the six had the earlier plan's seed, which half of the questions did. So this is not the only cause.
+1. The picks on the largest sample so far stay on every list.
+2. A plan that takes 12 or more segments out of the pool by name turns its circle, by an amount that their number decides. No bound rests on that: the union bounds stay, and `ChainedQuestionsTest` now finds a seed that undoes the turn.
+3. A plan is not settled while one segment that showed three deviations too seldom could add 4% of its reach. Screens lower their cuts so that this mostly holds at once.
 
-**Tried: stronger screens.** These are the 32 plans of the four chains that had the six.
-
-| `Screen.SHARED_HITS` | under 95% | of those, on the earlier plan's seed | mean rounds | mean pairs |
+| plans of 1 to 50 picks, after earlier ones | plans | under 97%, before | worst, before | worst, after |
 |---|---|---|---|---|
-| 70, as now | 6 | 4 | 4.5 | 5.4M |
-| 280 | 3 | 3 | 3.6 | 7.8M |
-| 1,120 | 1 | 1 | 3.1 | 8.3M |
+| `wide`, the seed of the worst case | 2,400 | 12 | 87.6% | 98.3% |
+| `wide`, `like` and `gentle`, on new seeds | 4,320 | not run | | 98.7% |
 
-So strength alone is no fix, and what it leaves fits the second cause.
+On the first, plans take 2% more rounds and 3% more pairs. The questions that gave 91.9% and 94.8% were not recorded, so they were not replayed.
 
-**To try.** Read such a screen on a stretch of the circle that the question's own names choose, and size it by the odds of missing a rival that would cost 5%. Or prove such plans where that is cheap, as here.
+**Cost** in `WorkTest`, with a limit of 3% in the third fix. The first fix costs nothing. The third costs `wide`'s standard mix 0.4% of its rounds and pairs, and its new targets 8% and 13%: three plans of 1 or 10 picks take another screen.
+The second only changes which sample a plan gets. Two plans of one theme on `wide` now see enough ties to follow greedy, at 42M pairs for 2M, and one no longer does. That raised the budgets of that mix.
 
-**Reproduction.** `eb73e71e` has `reach.study.Replay`, which is not in the tree. Its arguments `wide 40 90224 1 0 0 4 1 121` show the worst in 20 s. There is no test yet.
+## What lost
+
+- **Stronger screens.** With 16 times the shared hits, one of the six was still under 95%, for half as many pairs again.
+- **A limit of 3%** gave a worst of 99.0% in the first row, but cost the standard mix on `deep` and `flat` 10% more pairs. With 4% it is 3% and 4%.
+- **Moving only the screens** would leave samples of rows, which serve as screens, on the old stretch. It was not built.
+- **Turning the circle for any name** would take nearly all plans off the stretch that the shards keep in memory.
+
+**Test.** `FewPicksTest` has a case for each cause, which fails without its own fix.

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /// Segments with scores, read best first. Equal scores go by min-hash and then by name, so the
@@ -57,6 +58,17 @@ public final class Ranking {
     return IntStream.concat(
             Arrays.stream(segmentsAt(above)), Arrays.stream(bestOf(level, count - above.length)))
         .toArray();
+  }
+
+  /// The highest score of any wanted segment.
+  public double bestScore(IntPredicate wanted) {
+    double best = Double.NEGATIVE_INFINITY;
+    for (int place = 0; place < size(); place++) {
+      if (scores.getDouble(place) > best && wanted.test(segments.getInt(place))) {
+        best = scores.getDouble(place);
+      }
+    }
+    return best;
   }
 
   /// The highest score after the `count` best.

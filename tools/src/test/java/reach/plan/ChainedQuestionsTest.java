@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,6 +24,7 @@ import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
 import reach.api.Target;
 import reach.api.When;
+import reach.sketch.Arc;
 import reach.sketch.SketchSpec;
 import reach.study.Lab;
 
@@ -74,7 +76,7 @@ class ChainedQuestionsTest {
   @Test
   void floorOnTopOfABoughtPlanIsTrue() {
     for (int k = 300; k <= 500; k += 100) {
-      PlanRequest onTop = Ask.plan(12).from("w/").noneOf(bought(k)).request();
+      PlanRequest onTop = Ask.plan(12).from("w/").noneOf(boughtOnTheSameSample(k)).request();
       Lab.Score score = lab.score(onTop, SPEC);
 
       assertThat(score.answer().qualityFloor() * (double) lab.exact().reach(AGES, onTop.target()))
@@ -86,7 +88,8 @@ class ChainedQuestionsTest {
   /// The models tie with the four incomes, which together reach everyone.
   @Test
   void planThatIsProvedOnTopOfABoughtPlanHas95PercentOfGreedy() {
-    PlanRequest onTop = Ask.plan(10).from("q/").noneOf(bought(440)).proved().request();
+    PlanRequest onTop =
+        Ask.plan(10).from("q/").noneOf(boughtOnTheSameSample(440)).proved().request();
     Lab.Score score = lab.score(onTop, SPEC);
 
     assertThat(score.answer().proved()).isTrue();
@@ -97,7 +100,7 @@ class ChainedQuestionsTest {
   void countOfThousandsOfSegmentsOnTopOfABoughtPlanIsTrue() {
     List<String> ids = Stream.concat(AGES.stream(), TINY.stream()).toList();
 
-    checkCount(ids, new Target(List.of(), List.of(), List.of(bought(500))), SPEC);
+    checkCount(ids, new Target(List.of(), List.of(), List.of(bought(500, SPEC))), SPEC);
   }
 
   @Test
@@ -137,8 +140,22 @@ class ChainedQuestionsTest {
     };
   }
 
-  private static String[] bought(int k) {
-    PlanAnswer plan = lab.plan(Ask.plan(k).from("local/").noneOf("crm").request(), SPEC);
+  /// A plan that names these starts elsewhere on the circle. The bounds must not rest on that, so
+  /// they are picked with a seed that starts there too.
+  private static String[] boughtOnTheSameSample(int k) {
+    Arc start = Hindsight.circleAfter(k + 1, Arc.whole(SPEC.seed())).atRate(1e-6);
+    long seed =
+        LongStream.iterate(0, next -> next + 1)
+            .filter(each -> start.holds(Arc.whole(each).start()))
+            .findFirst()
+            .orElseThrow();
+    String[] bought = bought(k, Ask.seeded(seed));
+    assertThat(bought).hasSize(k + 1);
+    return bought;
+  }
+
+  private static String[] bought(int k, SketchSpec spec) {
+    PlanAnswer plan = lab.plan(Ask.plan(k).from("local/").noneOf("crm").request(), spec);
     return Stream.concat(Stream.of("crm"), Ask.ids(plan).stream()).toArray(String[]::new);
   }
 

@@ -58,6 +58,12 @@ final class Sketcher {
   /// The last sketch, which the next may go on from.
   private @Nullable Shortlist held;
 
+  /// The picks of the draft on the largest sample so far, and that sample's rate. Chance can hide
+  /// them from a smaller one, so they stay on each list until one as large has weighed them.
+  private int[] bestKnown = new int[0];
+
+  private double bestRate;
+
   private boolean drewRows;
 
   /// Whether capped rows have turned out to matter.
@@ -76,7 +82,8 @@ final class Sketcher {
     return drewRows;
   }
 
-  Turn columns(Sampler sampler, int[] list, double wanted, Field field) {
+  Turn columns(Sampler sampler, int[] named, double wanted, Field field) {
+    int[] list = SegmentLists.join(named, bestKnown);
     double rate = wanted > NEARLY_WHOLE ? 1 : wanted;
     int[] withLikes = SegmentLists.join(list, likes.foreseen());
     boolean cheap = (sizes(withLikes) - LIKES_COST * sizes(list)) * rate <= budgets.cheapPairs();
@@ -85,6 +92,14 @@ final class Sketcher {
     SampledCeiling.note(context, draft);
     baseline.observe(draft.list());
     likes.observe(draft, /* fromRows= */ false);
+    return turn(draft, field);
+  }
+
+  private Turn turn(Draft draft, Field field) {
+    if (draft.sample().rate() >= bestRate) {
+      bestKnown = draft.ownPicks();
+      bestRate = draft.sample().rate();
+    }
     return new Turn(draft, field);
   }
 
@@ -105,8 +120,7 @@ final class Sketcher {
     // The list of a staged sample has only what each pick adds.
     held = draft.sample().staged() ? null : draft.list();
     drewRows = true;
-
-    return new Turn(draft, new Field.Rows());
+    return turn(draft, new Field.Rows());
   }
 
   /// The same with no cap, from now on. Rows are then cut even to a huge pool, since a giant may be

@@ -184,8 +184,8 @@ final class Widener {
     IntPredicate wanted = segment -> pool.contains(segment) && listed.placeOf(segment) < 0;
     Screen.Found found = screen.run(wanted, rate, screens++, wide.areNeeded());
     Ranking suspects = found.suspects();
-    if (doubt.withOutside(found.loss()).isSettled()) {
-      Unread unread = Unread.cleared(context, draft, found);
+    Unread unread = Unread.cleared(context, draft, found);
+    if (doubt.withOutside(Math.max(found.loss(), unread.risk(draft))).isSettled()) {
       return Optional.of(new Turn(draft, new Field.Settled(unread, 0, new double[0])));
     }
     int usual = width;

@@ -40,6 +40,10 @@ public final class Screen {
   /// A segment that is this many deviations under every bar is no suspect.
   private static final double CUT = -0.5;
 
+  /// Where one pick is much of the reach, the cut is so low that even an unlucky rival passes it if
+  /// it would add this share.
+  private static final double CAUGHT = 0.03;
+
   /// Chance puts too many segments in fewer rows than this, unless most rows are read.
   private static final int FEWEST_HITS = 3;
 
@@ -73,8 +77,9 @@ public final class Screen {
   ///
   /// @param weight the households that each stands for
   /// @param cut the estimated gain from which a segment is a suspect
+  /// @param least the root of the same, but for what [#FEWEST_HITS] takes from every screen
   /// @param bar a suspect must be larger than this
-  record Step(float weight, float cut, double bar, double perRoot, double base) {
+  record Step(float weight, float cut, double least, double bar, double perRoot, double base) {
     /// The deviations by which an estimated gain passes the bar, with the step's bonus.
     double score(float gain) {
       return Math.sqrt(gain) * perRoot + base;
@@ -89,8 +94,10 @@ public final class Screen {
   /// @param hidden the share of the reach whose rows were over the cap
   /// @param loss that share, and what the unlisted suspects would add if each were as good as it
   ///   looks
+  /// @param sight what it saw if no suspect is read
   /// @param start the share of the circle from which it read households, up to `end`
-  public record Found(Ranking suspects, double hidden, double loss, double start, double end) {}
+  public record Found(
+      Ranking suspects, double hidden, double loss, Sight sight, double start, double end) {}
 
   private final Context context;
   private final Blocks blocks;
@@ -132,11 +139,14 @@ public final class Screen {
     double bar = blocks.bars()[block] / draft.sample().rate();
     double deepest = keeps[blocks.last()];
     double perRoot = Sight.perRoot(keeps[block]);
-    double least = Math.max(0, Math.sqrt(bar) + CUT / perRoot);
+    double usual = Math.sqrt(bar) + CUT / perRoot;
+    double wary = Math.sqrt(bar + CAUGHT * draft.reach()) - Sight.badLuck(keeps[block]);
+    double root = Math.max(0, Math.min(usual, wary));
     double fewest = deepest > 0.5 ? Math.clamp(Math.ceil(bar), 2, FEWEST_HITS) : FEWEST_HITS;
-    double cut = Math.max(least * least, (fewest - 0.01) / deepest);
+    double cut = Math.max(root * root, (fewest - 0.01) / deepest);
+    double least = Math.min(usual, Math.sqrt(cut));
     double base = bonus(block) - Math.sqrt(bar) * perRoot;
-    return new Step((float) (1 / keeps[block]), (float) cut, bar, perRoot, base);
+    return new Step((float) (1 / keeps[block]), (float) cut, least, bar, perRoot, base);
   }
 
   private double bonus(int block) {
@@ -169,8 +179,7 @@ public final class Screen {
     Arrays.setAll(
         cuts,
         block ->
-            Math.sqrt(steps[block].bar)
-                + Math.max(CUT, leftOut - bonus(block)) / steps[block].perRoot);
+            Math.max(steps[block].least, (leftOut - steps[block].base) / steps[block].perRoot));
     return new Sight(blocks.ends(), keeps, cuts);
   }
 
@@ -201,6 +210,7 @@ public final class Screen {
             suspects,
             hidden,
             hidden + (suspects.size() == 0 ? 0 : lossTo(counter.leadsOff(draft.list()))),
+            sight(suspects.bestScore(segment -> draft.list().placeOf(segment) < 0)),
             (double) stretch * first.rate(),
             (double) (stretch + 1) * first.rate());
       }

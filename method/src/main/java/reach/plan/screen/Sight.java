@@ -19,6 +19,14 @@ public record Sight(int[] ends, double[] keeps, double[] cuts) {
   /// Keeps the noise from falling to nothing, so that exact gains still have finite scores.
   private static final double LEAST_UNSEEN = 0.02;
 
+  /// A rival shows this many deviations too seldom about once in a thousand looks.
+  private static final double UNLUCKY = 3;
+
+  /// By how much chance can lower a gain's root, when this share of the households is read.
+  static double badLuck(double keep) {
+    return UNLUCKY * Math.sqrt((1 - keep) / keep) / 2;
+  }
+
   /// The deviations in one unit of a gain's root, when this share of the households is read.
   static double perRoot(double keep) {
     return 2 * Math.sqrt(keep / (1 + LEAST_UNSEEN - keep));
@@ -38,5 +46,23 @@ public record Sight(int[] ends, double[] keeps, double[] cuts) {
       }
     }
     return sum / draft.value();
+  }
+
+  /// The share of a draft's reach that one unlucky segment would add, which it did not name. A
+  /// rival for an early step adds no more to the finished plan than it could at the last.
+  ///
+  /// @param size no such segment is larger
+  double mostMissed(Draft draft, double size) {
+    double lead = 0;
+    double gain = 0;
+    for (int block = 0; block < keeps.length; block++) {
+      if (keeps[block] > 0) {
+        double root = cuts[block] + badLuck(keeps[block]);
+        gain = Math.min(size, root * root) * draft.sample().rate();
+        int first = Math.min(block == 0 ? 0 : ends[block - 1], draft.slots() - 1);
+        lead = Math.max(lead, gain - draft.gain(first));
+      }
+    }
+    return Math.min(lead, gain) / draft.value();
   }
 }

@@ -1,6 +1,7 @@
 package reach.plan.screen;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import reach.plan.Candidates;
 import reach.plan.Context;
 import reach.plan.SegmentLists;
@@ -19,9 +20,19 @@ import reach.plan.pick.Shortlist;
 /// @param blind the share that it may have missed for seeing too little
 /// @param besides the share that it could not look at
 /// @param screenedReach see [Field.Screened]
+/// @param sight of the screen, or null if there was none
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
 public record Unread(
-    double[] sizes, double missed, double blind, double besides, double screenedReach) {
+    double[] sizes,
+    double missed,
+    double blind,
+    double besides,
+    double screenedReach,
+    @Nullable Sight sight) {
+  /// The estimates are of what screens miss as a rule. Among a few picks one miss can break the
+  /// promise, so no unlucky rival may add this share either.
+  private static final double MOST_BY_ONE = 0.04;
+
   /// The suspects that were not read would add this part of what the weaker ones did.
   private static final double TAIL = 0.7;
 
@@ -68,12 +79,13 @@ public record Unread(
     double[] sizes = sizes(context, draft, field);
     return field instanceof Field.Screened screen
         ? afterScreen(sizes, screen, draft)
-        : new Unread(sizes, Double.POSITIVE_INFINITY, 0, 0, 0);
+        : new Unread(sizes, Double.POSITIVE_INFINITY, 0, 0, 0, null);
   }
 
   /// After a screen whose suspects would add too little to a draft to be read.
   public static Unread cleared(Context context, Draft draft, Screen.Found found) {
-    return new Unread(sizes(context, draft, Double.MAX_VALUE), found.loss(), 0, 0, draft.reach());
+    return new Unread(
+        sizes(context, draft, Double.MAX_VALUE), found.loss(), 0, 0, draft.reach(), found.sight());
   }
 
   /// The share of a draft's reach that they would add.
@@ -81,7 +93,14 @@ public record Unread(
     double bound = bound(sizes, draft);
     double unseen = bound > AIMED_LOSS ? blind * (1 - AIMED_LOSS / bound) : 0;
     double fall = Math.max(0, screenedReach / draft.reach() - 1 - USUAL_FALL);
-    return Math.min(OF_A_BOUND * bound, Math.max(missed, unseen) + besides + fall);
+    double usual = Math.max(missed, unseen) + besides + fall;
+    return Math.min(OF_A_BOUND * bound, Math.max(usual, risk(draft)));
+  }
+
+  /// What one unlucky rival would add, if that is too much, and otherwise 0.
+  public double risk(Draft draft) {
+    double most = sight == null ? 0 : sight.mostMissed(draft, sizes[0]);
+    return most > MOST_BY_ONE ? most : 0;
   }
 
   /// The most of a draft's reach that segments of these sizes could add: what is uncovered, or what
@@ -141,7 +160,7 @@ public record Unread(
                 + (lead + UNSEEN_BY_ONE / draft.slots()) * ofAll);
     double drift = DRIFT + (draft.slots() > 1 ? DRIFT_OF_FEW / draft.slots() : 0);
     double besides = Math.min(drift * gained, reopened(earlier, draft)) + screen.hidden();
-    return new Unread(sizes, TAIL * found, blind, besides, screen.screenedReach());
+    return new Unread(sizes, TAIL * found, blind, besides, screen.screenedReach(), screen.sight());
   }
 
   /// The most that a screened draft's picks can have hidden of a later draft's rivals.
