@@ -4,11 +4,9 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /// Segments with scores, read best first. Equal scores go by min-hash and then by name, so the
 /// order of adding never shows.
@@ -51,13 +49,16 @@ public final class Ranking {
 
   public int[] best(int count) {
     double least = scoreAfter(count);
-    int[] above =
-        IntStream.range(0, size()).filter(place -> scores.getDouble(place) > least).toArray();
-    IntArrays.stableSort(above, this::compare);
-    IntStream level = IntStream.range(0, size()).filter(place -> scores.getDouble(place) == least);
-    return IntStream.concat(
-            Arrays.stream(segmentsAt(above)), Arrays.stream(bestOf(level, count - above.length)))
-        .toArray();
+    IntArrayList above = new IntArrayList();
+    IntArrayList level = new IntArrayList();
+    for (int place = 0; place < size(); place++) {
+      if (scores.getDouble(place) >= least) {
+        (scores.getDouble(place) > least ? above : level).add(place);
+      }
+    }
+    above.sort(this::compare);
+    above.addElements(above.size(), bestOf(level, count - above.size()));
+    return segmentsAt(above.toIntArray());
   }
 
   /// The highest score of any wanted segment.
@@ -89,16 +90,22 @@ public final class Ranking {
   /// The `count` best that differ in their min-hashes.
   public int[] bestKinds(int count) {
     Int2IntOpenHashMap bestByMinHash = new Int2IntOpenHashMap();
+    bestByMinHash.defaultReturnValue(-1);
     for (int place = 0; place < size(); place++) {
-      bestByMinHash.mergeInt(minHashes.getInt(place), place, (a, b) -> compare(a, b) < 0 ? a : b);
+      int best = bestByMinHash.get(minHashes.getInt(place));
+      if (best < 0 || compare(best, place) >= 0) {
+        bestByMinHash.put(minHashes.getInt(place), place);
+      }
     }
-    return bestOf(bestByMinHash.values().intStream(), count);
+    return segmentsAt(bestOf(new IntArrayList(bestByMinHash.values()), count));
   }
 
-  private int[] bestOf(IntStream places, int count) {
+  private int[] bestOf(IntArrayList places, int count) {
     Best best = new Best(count, this::compare);
-    places.forEach(best::offer);
-    return segmentsAt(best.take());
+    for (int i = 0; i < places.size(); i++) {
+      best.offer(places.getInt(i));
+    }
+    return best.take();
   }
 
   private int compare(int left, int right) {

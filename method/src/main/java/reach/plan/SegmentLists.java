@@ -1,7 +1,6 @@
 package reach.plan;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 
@@ -11,9 +10,15 @@ public final class SegmentLists {
 
   /// The lists one after another, without repeats.
   public static int[] join(int[]... lists) {
-    var joined = new IntLinkedOpenHashSet(Arrays.stream(lists).mapToInt(list -> list.length).sum());
+    int most = Arrays.stream(lists).mapToInt(list -> list.length).sum();
+    IntOpenHashSet seen = new IntOpenHashSet(most);
+    IntArrayList joined = new IntArrayList(most);
     for (int[] list : lists) {
-      joined.addAll(IntArrayList.wrap(list));
+      for (int segment : list) {
+        if (seen.add(segment)) {
+          joined.add(segment);
+        }
+      }
     }
     return joined.toIntArray();
   }
@@ -24,7 +29,13 @@ public final class SegmentLists {
       return list;
     }
     IntOpenHashSet dropped = new IntOpenHashSet(segments);
-    return Arrays.stream(list).filter(segment -> !dropped.contains(segment)).toArray();
+    IntArrayList kept = new IntArrayList(list.length);
+    for (int segment : list) {
+      if (!dropped.contains(segment)) {
+        kept.add(segment);
+      }
+    }
+    return kept.toIntArray();
   }
 
   public static int[] first(int[] list, int count) {

@@ -43,7 +43,11 @@ public record Lists(int[] starts, int[] entries) {
   }
 
   public static Lists of(int[][] lists) {
-    Lists all = ofLengths(Arrays.stream(lists).mapToInt(list -> list.length).toArray());
+    int[] starts = new int[lists.length + 1];
+    for (int i = 0; i < lists.length; i++) {
+      starts[i + 1] = starts[i] + lists[i].length;
+    }
+    Lists all = new Lists(starts, new int[starts[lists.length]]);
     for (int i = 0; i < lists.length; i++) {
       System.arraycopy(lists[i], 0, all.entries, all.start(i), lists[i].length);
     }
@@ -52,7 +56,9 @@ public record Lists(int[] starts, int[] entries) {
 
   public int[][] toArrays() {
     int[][] arrays = new int[size()][];
-    Arrays.setAll(arrays, list -> Arrays.copyOfRange(entries, start(list), end(list)));
+    for (int list = 0; list < arrays.length; list++) {
+      arrays[list] = Arrays.copyOfRange(entries, start(list), end(list));
+    }
     return arrays;
   }
 
@@ -127,11 +133,18 @@ public record Lists(int[] starts, int[] entries) {
 
   /// For each value below `values`, the lists that hold it.
   public Lists transposed(int values) {
-    int[] owners = new int[entries.length];
-    for (int list = 0; list < size(); list++) {
-      Arrays.fill(owners, start(list), end(list), list);
+    int[] next = new int[values + 1];
+    for (int entry : entries) {
+      next[entry + 1]++;
     }
-    return grouping(values, entries, owners, owners.length);
+    accumulate(next);
+    Lists holders = new Lists(next.clone(), new int[entries.length]);
+    for (int list = 0; list < size(); list++) {
+      for (int i = start(list), end = end(list); i < end; i++) {
+        holders.entries[next[entries[i]]++] = list;
+      }
+    }
+    return holders;
   }
 
   public void write(WireWriter out) {

@@ -3,7 +3,6 @@ package reach.plan.check;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.plan.Candidates;
@@ -78,9 +77,7 @@ public final class Likes {
     if ((widest == null || fromRows) && (double) list.pairs() <= Guard.SMALL_PAIRS) {
       context.memory.hold(Memory.Use.WIDEST_SAMPLE, list.bytes() / 2);
       widest = list;
-      int shortest =
-          IntStream.range(0, list.size()).map(p -> list.column(p).length).min().orElse(0);
-      listedFrom = fromRows && sample.capped() == 0 ? shortest : Double.POSITIVE_INFINITY;
+      listedFrom = fromRows && sample.capped() == 0 ? list.shortest() : Double.POSITIVE_INFINITY;
     }
     last = draft;
   }

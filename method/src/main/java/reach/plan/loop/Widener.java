@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import reach.plan.Candidates;
 import reach.plan.Context;
 import reach.plan.Memory;
@@ -248,7 +247,7 @@ final class Widener {
     double deviations = Math.max(-Blocks.FAR, leftOut);
     // A segment in fewer rows than any that has a column was never a contender.
     Shortlist shown = draft.list();
-    int fewest = IntStream.range(0, shown.size()).map(p -> shown.column(p).length).min().orElse(1);
+    int fewest = shown.size() == 0 ? 1 : shown.shortest();
     double[] keeps = new double[blocks.last() + 1];
     Arrays.fill(keeps, rate);
     double[] cuts =

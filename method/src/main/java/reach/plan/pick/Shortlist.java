@@ -1,10 +1,10 @@
 package reach.plan.pick;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import reach.plan.Context;
 import reach.plan.Memory;
 import reach.plan.SegmentLists;
@@ -30,6 +30,7 @@ public final class Shortlist {
   public final IntComparator byName;
 
   private final long pairs;
+  private final int shortest;
   private final Context context;
   private final Int2IntOpenHashMap places = new Int2IntOpenHashMap();
 
@@ -43,10 +44,13 @@ public final class Shortlist {
     byName = (a, b) -> context.problem.byName().compare(segments[a], segments[b]);
     places.defaultReturnValue(-1);
     long sum = 0;
+    int least = columns.length == 0 ? 0 : Integer.MAX_VALUE;
     for (int[] column : columns) {
       sum += column.length;
+      least = Math.min(least, column.length);
     }
     pairs = sum;
+    shortest = least;
   }
 
   /// Puts sketches of the same segments and of different households side by side.
@@ -80,17 +84,27 @@ public final class Shortlist {
 
   /// A list of those of these segments that are on this one.
   public Shortlist only(int[] some) {
-    int[] kept = Arrays.stream(some).map(this::placeOf).filter(place -> place >= 0).toArray();
+    int[] kept = placesOf(some);
+    int[] keptSegments = new int[kept.length];
+    int[][] keptColumns = new int[kept.length][];
     float[] keptWeights = new float[kept.length];
     for (int i = 0; i < kept.length; i++) {
+      keptSegments[i] = segments[kept[i]];
+      keptColumns[i] = columns[kept[i]];
       keptWeights[i] = weights[kept[i]];
     }
-    return new Shortlist(
-        context,
-        sample,
-        Arrays.stream(kept).map(place -> segments[place]).toArray(),
-        Arrays.stream(kept).mapToObj(this::column).toArray(int[][]::new),
-        keptWeights);
+    return new Shortlist(context, sample, keptSegments, keptColumns, keptWeights);
+  }
+
+  /// Of those of some segments that are on it.
+  private int[] placesOf(int[] some) {
+    int[] found = new int[some.length];
+    int count = 0;
+    for (int segment : some) {
+      found[count] = placeOf(segment);
+      count += found[count] < 0 ? 0 : 1;
+    }
+    return Arrays.copyOf(found, count);
   }
 
   /// The same columns, whose households count for this much each.
@@ -102,16 +116,27 @@ public final class Shortlist {
   public int placeOf(int segment) {
     if (places.isEmpty()) {
       places.ensureCapacity(size());
-      IntStream.range(0, size()).forEach(place -> places.put(segments[place], place));
+      for (int place = 0; place < size(); place++) {
+        places.put(segments[place], place);
+      }
     }
     return places.get(segment);
   }
 
   /// Those of some segments that are neither on it nor fixed.
   public int[] unlisted(int[] some) {
-    return Arrays.stream(SegmentLists.without(some, sample.fixed()))
-        .filter(segment -> placeOf(segment) < 0)
-        .toArray();
+    IntArrayList off = new IntArrayList();
+    for (int segment : some) {
+      if (placeOf(segment) < 0) {
+        off.add(segment);
+      }
+    }
+    return SegmentLists.without(off.toIntArray(), sample.fixed());
+  }
+
+  /// The length of its shortest column, or 0 if it has none.
+  public int shortest() {
+    return shortest;
   }
 
   public int size() {
@@ -204,18 +229,18 @@ public final class Shortlist {
   /// What the columns at these places add in turn. One that adds nothing is left out.
   Draft follow(int[] picks) {
     byte[] covered = new byte[sample.numbered()];
+    int[] room = new int[Arrays.stream(picks).map(p -> columns[p].length).max().orElse(0)];
     List<Greedy.Pick> steps =
         Arrays.stream(picks)
-            .mapToObj(place -> take(place, covered))
+            .mapToObj(place -> take(place, covered, room))
             .filter(step -> step.households().length > 0)
             .toList();
     return new Draft(this, slots(), steps);
   }
 
-  private Greedy.Pick take(int place, byte[] covered) {
-    int[] added = columns[place].clone();
+  private Greedy.Pick take(int place, byte[] covered, int[] added) {
     int count = 0;
-    for (int household : added) {
+    for (int household : columns[place]) {
       added[count] = household;
       count += 1 - covered[household];
       covered[household] = 1;
@@ -240,7 +265,7 @@ public final class Shortlist {
 
   /// Those of some segments that are on it, taken in this order.
   public Draft followSegments(int[] some) {
-    return follow(Arrays.stream(some).map(this::placeOf).filter(place -> place >= 0).toArray());
+    return follow(placesOf(some));
   }
 
   /// How many of the sample's fixed picks the request included.

@@ -1,19 +1,18 @@
 package reach.plan.screen;
 
-import reach.plan.pick.RowBuckets;
-import java.util.stream.DoubleStream;
-import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import java.util.stream.DoubleStream;
 import reach.plan.Candidates;
 import reach.plan.Context;
 import reach.plan.Memory;
 import reach.plan.Ranking;
+import reach.plan.pick.RowBuckets;
 import reach.plan.pick.Shortlist;
 import reach.sketch.Lists;
 import reach.sketch.Marked;
@@ -244,8 +243,8 @@ final class RowCounter {
     }
   }
 
-  /// The hot loop. Without a branch, it lists the segments whose sum was 0, and those that
-  /// are passing. Returns how many those are.
+  /// The hot loop. Without a branch, it lists the segments whose sum was 0, and those that are
+  /// passing. Returns how many those are.
   private int add(int[] entries, int from, int to, float weight, float cut) {
     int fresh = touchedCount;
     int passed = 0;
