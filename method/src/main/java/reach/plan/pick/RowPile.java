@@ -40,45 +40,13 @@ public final class RowPile {
     this.memory = memory;
     rows = parts.stream().mapToInt(part -> part.marks().length).sum();
     lowBits = Math.min(MAX_LOW_BITS, Integer.numberOfLeadingZeros(rows) - 1);
-    int any = parts.stream().mapToInt(part -> anyBits(part.lists().entries())).max().orElse(0);
-    int[] fours = new int[4 * (any >>> lowBits) + 4];
-    parts.forEach(part -> countByBucket(part.lists().entries(), fours));
-    int[] lengths = new int[fours.length / 4];
-    Arrays.setAll(
-        lengths, b -> fours[4 * b] + fours[4 * b + 1] + fours[4 * b + 2] + fours[4 * b + 3]);
-    memory.hold(Memory.Use.SCREEN, Integer.BYTES * Arrays.stream(lengths).asLongStream().sum());
-    buckets = Lists.ofLengths(lengths);
-    int[] next = buckets.starts().clone();
-    int number = 0;
-    for (Marked part : parts) {
-      for (int row = 0; row < part.marks().length; row++) {
-        scatter(part.lists(), row, number++ << lowBits, next);
-      }
-    }
-  }
-
-  private static int anyBits(int[] segments) {
-    int any = 0;
-    for (int segment : segments) {
-      any |= segment;
-    }
-    return any;
-  }
-
-  /// A row's neighbours share a bucket, so each has four counters and none waits for the last.
-  private void countByBucket(int[] segments, int[] fours) {
-    for (int i = 0; i < segments.length; i++) {
-      fours[4 * (segments[i] >>> lowBits) + (i & 3)]++;
-    }
-  }
-
-  private void scatter(Lists rows, int row, int high, int[] next) {
-    int[] entries = buckets.entries();
-    int[] segments = rows.entries();
-    int mask = (1 << lowBits) - 1;
-    for (int i = rows.start(row), end = rows.end(row); i < end; i++) {
-      entries[next[segments[i] >>> lowBits]++] = high | (segments[i] & mask);
-    }
+    memory.hold(
+        Memory.Use.SCREEN,
+        Integer.BYTES * parts.stream().mapToLong(part -> part.lists().entries().length).sum());
+    buckets =
+        RowBuckets.of(
+            parts.stream().map(p -> new RowBuckets.Rows(p.lists(), 0, p.marks().length)).toList(),
+            lowBits);
   }
 
   public int pairs() {

@@ -1,5 +1,8 @@
 package reach.plan.screen;
 
+import reach.plan.pick.RowBuckets;
+import java.util.stream.DoubleStream;
+import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -30,6 +33,9 @@ final class RowCounter {
 
   /// A bucket's entry packs a row's place in its slab with the low bits of a segment.
   private static final int SLAB_ROWS = 1 << (31 - LOW_BITS);
+
+  /// A bucket's entries are counted in stretches of one block, and of at most so many.
+  private static final int STRETCH = 1 << 16;
 
   private static final int BYTES_PER_SUM = 10;
 
@@ -67,9 +73,34 @@ final class RowCounter {
   private final char[] touched = new char[(1 << LOW_BITS) + 1];
   private int touchedCount;
 
+  /// The entries of one stretch that left a sum at its cut or over, and the last stretch in which
+  /// each segment was noted.
+  private final int[] passing = new int[STRETCH];
+
+  private final int[] notedIn = new int[1 << LOW_BITS];
+  private int stretches;
+
   /// Up to [#SLAB_ROWS] rows, with their pairs in buckets.
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  private record Slab(Lists buckets, int[] marks, float[] weights, float[] cuts) {}
+  private record Slab(Lists buckets, int[] marks) {
+    int blockOf(int entry) {
+      return Marked.block(marks[entry >>> LOW_BITS]);
+    }
+
+    /// Where a block ends among some entries of one bucket, of which it has the first.
+    int endOf(int block, int from, int to) {
+      int low = from + 1;
+      for (int high = to; low < high; ) {
+        int middle = (low + high) >>> 1;
+        if (blockOf(buckets.entries()[middle]) == block) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return low;
+    }
+  }
 
   /// The current batch, and its weight.
   private final List<Slab> uncounted = new ArrayList<>();
@@ -96,13 +127,20 @@ final class RowCounter {
     return suspects;
   }
 
-  /// The best [Screen.Step#lead] of each suspect that is not on a list, in no order.
+  /// The highest of the best [Screen.Step#lead]s of the suspects that are not on a list. It has one
+  /// for each of the plan's picks at most, in no order.
   double[] leadsOff(Shortlist list) {
     int[] all = suspects.all();
-    return IntStream.range(0, all.length)
-        .filter(place -> leads.getDouble(place) > 0 && list.placeOf(all[place]) < 0)
-        .mapToDouble(leads::getDouble)
-        .toArray();
+    int wanted = context.problem.k();
+    var highest = new DoubleHeapPriorityQueue();
+    double least = 0;
+    for (int place = 0; place < all.length; place++) {
+      if (leads.getDouble(place) > least && list.placeOf(all[place]) < 0) {
+        highest.enqueue(leads.getDouble(place));
+        least = highest.size() > wanted ? highest.dequeueDouble() : least;
+      }
+    }
+    return DoubleStream.generate(highest::dequeueDouble).limit(highest.size()).toArray();
   }
 
   /// The households that the capped rows stand for.
@@ -144,38 +182,17 @@ final class RowCounter {
 
   /// @param marks of the rows from `first` on
   private void addSlab(Lists rows, int first, int[] marks) {
-    float[] weights = new float[marks.length];
-    float[] cuts = new float[marks.length];
     for (int place = 0; place < marks.length; place++) {
       int block = Marked.block(marks[place]);
-      weights[place] = steps[block].weight();
-      cuts[place] = steps[block].cut();
       capped[block] += Marked.isCapped(marks[place]) ? 1 : 0;
       batchPairs += Sketch.weightOf(rows.length(first + place), 1);
     }
     hold(0);
-    uncounted.add(new Slab(inBuckets(rows, first, marks.length), marks, weights, cuts));
+    uncounted.add(new Slab(inBuckets(rows, first, marks.length), marks));
   }
 
   private static Lists inBuckets(Lists rows, int first, int count) {
-    int[] segments = rows.entries();
-    int[] lengths = new int[1 << (31 - LOW_BITS)];
-    int any = 0;
-    for (int i = rows.start(first), end = rows.start(first + count); i < end; i++) {
-      lengths[segments[i] >>> LOW_BITS]++;
-      any |= segments[i];
-    }
-    Lists buckets = Lists.ofLengths(Arrays.copyOf(lengths, (any >>> LOW_BITS) + 1));
-    int[] next = buckets.starts().clone();
-    int[] entries = buckets.entries();
-    for (int at = 0; at < count; at++) {
-      int place = at << LOW_BITS;
-      for (int i = rows.start(first + at), end = rows.end(first + at); i < end; i++) {
-        int segment = segments[i];
-        entries[next[segment >>> LOW_BITS]++] = place | (segment & LOW_MASK);
-      }
-    }
-    return buckets;
+    return RowBuckets.of(List.of(new RowBuckets.Rows(rows, first, first + count)), LOW_BITS);
   }
 
   /// @param more whether another batch follows, which needs the sums
@@ -218,31 +235,49 @@ final class RowCounter {
     }
   }
 
-  /// The hot loop. It lists the segments whose sum was 0 without a branch.
   private void count(int bucket, Slab slab) {
     int[] entries = slab.buckets.entries();
-    float[] weights = slab.weights;
-    float[] cuts = slab.cuts;
+    for (int from = slab.buckets.start(bucket), end = slab.buckets.end(bucket); from < end; ) {
+      int block = slab.blockOf(entries[from]);
+      int to = slab.endOf(block, from, Math.min(end, from + STRETCH));
+      Screen.Step step = steps[block];
+      int passed = add(entries, from, to, step.weight(), step.cut());
+      // Within a block a sum only rises, so its last value is the only one that counts.
+      stretches++;
+      for (int i = 0; i < passed; i++) {
+        int low = passing[i] & LOW_MASK;
+        if (notedIn[low] != stretches) {
+          notedIn[low] = stretches;
+          note(bucket << LOW_BITS | low, slab.marks[passing[i] >>> LOW_BITS], step, sums[low]);
+        }
+      }
+      from = to;
+    }
+  }
+
+  /// The hot loop. Without a branch, it lists the segments whose sum was 0, and the entries that
+  /// are passing. Returns how many those are.
+  private int add(int[] entries, int from, int to, float weight, float cut) {
     int fresh = touchedCount;
-    for (int i = slab.buckets.start(bucket), end = slab.buckets.end(bucket); i < end; i++) {
-      int low = entries[i] & LOW_MASK;
-      int row = entries[i] >>> LOW_BITS;
+    int passed = 0;
+    for (int i = from; i < to; i++) {
+      int entry = entries[i];
+      int low = entry & LOW_MASK;
       float sum = sums[low];
       touched[fresh] = (char) low;
       fresh += ((Float.floatToRawIntBits(sum) & Integer.MAX_VALUE) - 1) >>> 31;
-      sum += weights[row];
+      sum += weight;
       sums[low] = sum;
-      if (sum >= cuts[row]) {
-        note(bucket << LOW_BITS | low, slab.marks[row], sum);
-      }
+      passing[passed] = entry;
+      passed += ~Float.floatToRawIntBits(sum - cut) >>> 31;
     }
     touchedCount = fresh;
+    return passed;
   }
 
   /// Bars only rise as the rows go on, so a segment that is too small now always will be.
-  private void note(int segment, int mark, float gain) {
+  private void note(int segment, int mark, Screen.Step step, float gain) {
     int low = segment & LOW_MASK;
-    Screen.Step step = steps[Marked.block(mark)];
     if (states[low] != UNSEEN) {
       int place = states[low] - 1;
       if (Candidates.mayExceed(suspectSizes.getInt(place), step.bar())) {
