@@ -74,21 +74,11 @@ public record Blocks(Draft draft, int[] ends, double[] bars) {
   /// The listed segments that came within some deviations of a bar, ranked by how close they came.
   public Ranking contenders(Context context, double deviations) {
     Shortlist list = draft.list();
-    byte[] blockOf = blockOfEachHousehold();
-    double[] perDeviation = Arrays.stream(bars).map(bar -> 1 / Math.sqrt(bar)).toArray();
-    int[] counts = new int[bars.length];
+    var scores = new BlockScores(bars, blockOfEachHousehold());
     Ranking ranking = context.ranking();
     for (int place = 0; place < list.size(); place++) {
-      if ((list.gain(place) - bars[last()]) * perDeviation[last()] > -deviations) {
-        for (int household : list.column(place)) {
-          counts[blockOf[household]]++;
-        }
-        double best = Double.NEGATIVE_INFINITY;
-        for (int block = last(), open = 0; block >= 0; counts[block--] = 0) {
-          open += counts[block];
-          double score = (open * list.weight(place) - bars[block]) * perDeviation[block];
-          best = score > best && open > 0 ? score : best;
-        }
+      if (scores.of(list.gain(place), last()) > -deviations) {
+        double best = scores.best(list.column(place), list.weight(place));
         if (best > -deviations) {
           ranking.add(list.segments[place], best, list.column(place).length);
         }
