@@ -37,7 +37,7 @@ public final class Greedy {
   private final int[] open;
   private final float[] weights;
   private final IntComparator tieOrder;
-  private final byte[] covered;
+  private final Cover covered;
 
   /// How many picks there were when each column was last tested.
   private final int[] testedAfter;
@@ -65,7 +65,7 @@ public final class Greedy {
     open = columns.entries();
     this.weights = weights;
     this.tieOrder = tieOrder;
-    covered = new byte[households];
+    covered = new Cover(households);
     testedAfter = new int[columns.size()];
     nextWaiting = new int[columns.size()];
     Arrays.fill(firstWaiting, NONE);
@@ -207,13 +207,7 @@ public final class Greedy {
       return;
     }
     testedAfter[column] = picks.size();
-    int kept = starts[column];
-    for (int i = kept, end = ends[column]; i < end; i++) {
-      int household = open[i];
-      open[kept] = household;
-      kept += 1 - covered[household];
-    }
-    ends[column] = kept;
+    ends[column] = covered.moveOpen(open, starts[column], ends[column], open, starts[column]);
   }
 
   private void take(int column) {
@@ -222,9 +216,7 @@ public final class Greedy {
       return;
     }
     int[] households = Arrays.copyOfRange(open, starts[column], ends[column]);
-    for (int household : households) {
-      covered[household] = 1;
-    }
+    covered.addAll(households);
     picks.add(new Pick(column, gain(column), households));
   }
 

@@ -182,13 +182,12 @@ public final class Shortlist {
 
   /// The columns, cut to the households that are marked with a 1.
   private Lists among(byte[] kept) {
+    var cover = new reach.sketch.Cover(kept.length);
+    for (int h = 0; h < kept.length; h++) cover.addIf(h, 1 - kept[h]);
     int[] starts = new int[size() + 1];
     int[] entries = new int[Math.toIntExact(pairs() + 1)];
-    for (int place = 0, end = 0; place < size(); starts[++place] = end) {
-      for (int household : columns[place]) {
-        entries[end] = household;
-        end += kept[household];
-      }
+    for (int place = 0; place < size(); place++) {
+      starts[place + 1] = cover.moveOpen(columns[place], 0, columns[place].length, entries, starts[place]);
     }
     return new Lists(starts, entries);
   }
