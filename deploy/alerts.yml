@@ -96,6 +96,18 @@ groups:
         annotations:
           summary: A place of backups lacks erasures, which a restore would undo. `reach status` names it.
 
+      - alert: ReachFeedSilent
+        expr: time() - max by (job, token) (reach_token_last_write_seconds{role="producer"}) > 2 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A producer's token has written nothing for two days. Lengthen that for slower feeds.
+
+      - alert: ReachBackupOld
+        expr: time() - max by (job) (reach_last_backup_seconds > 0) > 2 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The last backup is over two days old.
+
       - alert: ReachNodeDown
         expr: up == 0 and on (job) (last_over_time(reach_version[1d]) or ALERTS{alertname="ReachNodeDown"})
         for: 2m

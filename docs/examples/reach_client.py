@@ -138,6 +138,19 @@ class Reach:
         """The newest snapshot. Note it before a change that you may want to revert."""
         return self.call("/v1/snapshot", None, {})["snapshot"]
 
+    def snapshot_at(self, time):
+        """The newest snapshot at a time such as "2027-01-31T23:00:00Z", if it can still be pinned."""
+        return self.call("/v1/snapshot?" + urllib.parse.urlencode({"at": time}), None, {})["snapshot"]
+
+    def history(self, **query):
+        """Yields the changes that took effect, the newest first. Takes `since` and `prefix`."""
+        while True:
+            page = self.call("/v1/history?" + urllib.parse.urlencode(query), None, {})
+            yield from page["entries"]
+            if "next" not in page:
+                return
+            query["after"] = page["next"]
+
     def revert(self, snapshot, segments=(), prefixes=()):
         """Gives segments the pairs that they had then. The answer has the snapshot, added and removed."""
         body = {"snapshot": snapshot, "segments": list(segments), "prefixes": list(prefixes)}

@@ -24,6 +24,7 @@ import reach.cli.DeleteCommand;
 import reach.cli.DescribeCommand;
 import reach.cli.EraseCommand;
 import reach.cli.ExpireCommand;
+import reach.cli.HistoryCommand;
 import reach.cli.LoadCommand;
 import reach.cli.PlanCommand;
 import reach.cli.RevertCommand;
@@ -65,6 +66,7 @@ import reach.ops.VoterCommand;
       LoadCommand.class,
       DeleteCommand.class,
       RevertCommand.class,
+      HistoryCommand.class,
       EraseCommand.class,
       ExpireCommand.class,
       DescribeCommand.class,

@@ -1,6 +1,6 @@
 package reach.api;
 
-/// The HTTP headers of changes.
+/// Reach's own HTTP headers.
 public final class Headers {
   /// A client's name for one change, the same in every attempt at it.
   public static final String IDEMPOTENCY_KEY = "Idempotency-Key";
@@ -18,6 +18,9 @@ public final class Headers {
   /// In a batch's answer, for how many milliseconds it waited for the shards to catch up, if it
   /// did.
   public static final String HELD = "Reach-Held-Ms";
+
+  /// In every answer and refusal: the request's ID in its gateway's log.
+  public static final String REQUEST_ID = "X-Request-Id";
 
   private Headers() {}
 }

@@ -8,6 +8,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +35,8 @@ import reach.api.ErasureStatus;
 import reach.api.ExpiryRule;
 import reach.api.FormSetting;
 import reach.api.Goal;
+import reach.api.HistoryPage;
+import reach.api.HistoryRequest;
 import reach.api.IssuedToken;
 import reach.api.Likeness;
 import reach.api.LoadSize;
@@ -511,6 +514,27 @@ public final class ReachClient implements AutoCloseable {
   public long snapshot(Duration timeout) {
     byte[] answer = failover.repeatable(Call.bodiless("GET", "/v1/snapshot", timeout));
     return WireForm.read(answer, Latest.class).snapshot();
+  }
+
+  /// The newest snapshot at that time. It is refused unless that can still be pinned.
+  public long snapshotAt(Instant time) {
+    return get("/v1/snapshot?at=" + encode(time.toString()), Latest.class).snapshot();
+  }
+
+  /// Changes that took effect: all for an operator, and for others their own token's.
+  public HistoryPage history(HistoryRequest request) {
+    return WireForm.read(historyJson(request), HistoryPage.class);
+  }
+
+  /// The same, exactly as the gateway sent it.
+  public byte[] historyJson(HistoryRequest request) {
+    return get(
+        "/v1/history?prefix="
+            + encode(request.prefix())
+            + parameter("limit", request.limit())
+            + parameter("since", request.since())
+            + parameter("after", request.after()),
+        byte[].class);
   }
 
   /// The `limit` largest segments whose ID starts with `prefix`.

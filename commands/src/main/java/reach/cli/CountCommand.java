@@ -19,6 +19,7 @@ import reach.api.Pricing;
 import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
 import reach.api.Target;
+import reach.api.When;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -69,6 +70,8 @@ public final class CountCommand implements Callable<Integer> {
   /// That of the command line.
   private Target target = Target.EVERYONE;
 
+  private When when = When.NOW;
+
   @Override
   public Integer call() {
     return Terminal.run(this::count);
@@ -83,7 +86,8 @@ public final class CountCommand implements Callable<Integer> {
     require(planFiles.size() < 2 || form != Form.CSV, "--csv takes one plan at a time");
     List<SavedPlan> plans = planFiles.stream().map(SavedPlan::read).toList();
     try (ReachClient client = connection.open()) {
-      List<String> ids = segments.ids(new IdLists(client, question.when()));
+      when = question.when(client);
+      List<String> ids = segments.ids(new IdLists(client, when));
       target = question.target(client);
       while (true) {
         try {
@@ -181,7 +185,7 @@ public final class CountCommand implements Callable<Integer> {
         skipUnknown || !planFiles.isEmpty(),
         breakdown || output.form() == Form.CSV,
         question.pricing(saved),
-        question.when(),
+        when,
         compare);
   }
 }

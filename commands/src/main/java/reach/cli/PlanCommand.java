@@ -272,7 +272,7 @@ public final class PlanCommand implements Callable<Integer> {
 
   /// The options add to a saved question's lists, and replace its pool and its numbers.
   private PlanRequest request(ReachClient client, PlanRequest saved) {
-    var lists = new IdLists(client, question.when());
+    var lists = new IdLists(client, question.when(client));
     Selection named =
         narrowed(IdLists.decoded(prefixes), "--words", words, lists.of(candidate, candidateFiles));
     Selection pool =
@@ -296,7 +296,7 @@ public final class PlanCommand implements Callable<Integer> {
             billed.impressions(),
             billed.billing(),
             budget == null ? saved.pricing().budget() : budget),
-        question.when());
+        question.when(client));
   }
 
   /// Each option bars by itself. The IDs share another's selection, since one selection is all that

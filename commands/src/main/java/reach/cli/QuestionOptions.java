@@ -94,7 +94,7 @@ final class QuestionOptions {
   private int timeoutMs = When.NOW.timeoutMs();
 
   Target target(ReachClient client) {
-    var lists = new IdLists(client, when());
+    var lists = new IdLists(client, when(client));
     return new Target(
         lists.of(allOf, allOfFiles),
         lists.of(anyOf, anyOfFiles),
@@ -121,8 +121,8 @@ final class QuestionOptions {
         /* budget= */ null);
   }
 
-  When when() {
-    return new When(pin.snapshot, minSnapshot, timeoutMs, pin.cluster);
+  When when(ReachClient client) {
+    return new When(pin.snapshot(client), minSnapshot, timeoutMs, pin.cluster);
   }
 
   boolean exact() {

@@ -34,9 +34,12 @@ public final class RevertCommand implements Callable<Integer> {
       names = "--to",
       paramLabel = "SNAPSHOT",
       required = true,
+      converter = SnapshotChoice.Converter.class,
       description =
-          "One that can still be pinned. Each command that changes pairs prints the one from before it.",
+          "One that can still be pinned, or a time. Each command that changes pairs prints the one from before it.",
       showDefaultValue = NEVER)
+  private SnapshotChoice chosen;
+
   private long to;
 
   @Mixin private SegmentOptions segments;
@@ -66,6 +69,7 @@ public final class RevertCommand implements Callable<Integer> {
     try (ReachClient client = connection.open();
         var before = new SnapshotBefore(client::snapshot)) {
       Selection all = segments.selection(client, prefixes, reading, "revert");
+      to = chosen.number(client);
 
       try {
         revert(client, all);

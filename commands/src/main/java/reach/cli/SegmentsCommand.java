@@ -72,16 +72,16 @@ public final class SegmentsCommand implements Callable<Integer> {
     Form form = output.form();
     var _ = IdLists.decoded(List.of(prefix, requireNonNullElse(after, "")));
     boolean all = form == Form.CSV && limit == null;
-    var request =
-        new SearchRequest(
-            prefix,
-            String.join(" ", IdLists.decoded(words)),
-            requireNonNullElse(limit, all ? LARGEST_PAGE : USUAL_LIMIT),
-            all ? requireNonNullElse(after, "") : after,
-            pin.snapshot,
-            pin.cluster,
-            like.likeness().orElse(null));
     try (ReachClient client = connection.open()) {
+      var request =
+          new SearchRequest(
+              prefix,
+              String.join(" ", IdLists.decoded(words)),
+              requireNonNullElse(limit, all ? LARGEST_PAGE : USUAL_LIMIT),
+              all ? requireNonNullElse(after, "") : after,
+              pin.snapshot(client),
+              pin.cluster,
+              like.likeness().orElse(null));
       if (form == Form.JSON) {
         Terminal.json(client.segmentsJson(request));
       } else if (form == Form.CSV) {

@@ -36,10 +36,12 @@ import reach.cluster.Credentials;
 import reach.cluster.FoundingToken;
 import reach.cluster.IssuedSecrets;
 import reach.cluster.NodeConfig;
+import reach.gateway.admin.ActivityMeters;
 import reach.gateway.admin.BackupRoutes;
 import reach.gateway.admin.ControlRoutes;
 import reach.gateway.admin.DigestRoutes;
 import reach.gateway.admin.FeedRoutes;
+import reach.gateway.admin.HistoryRoutes;
 import reach.gateway.admin.PinRoutes;
 import reach.gateway.admin.TokenRoutes;
 import reach.gateway.batch.DetailRoute;
@@ -80,6 +82,7 @@ public final class Gateway implements AutoCloseable {
   private final Queues queues;
   private final Access access;
   private final AccessLog log;
+  private final ActivityMeters activity;
   private final GracefulHandler requests = new GracefulHandler();
   private final Javalin server;
 
@@ -96,6 +99,7 @@ public final class Gateway implements AutoCloseable {
             new Authenticator(backend.manifest()));
     SSLContext tls = config.https() ? Credentials.forHttps(config.secrets()).serverContext() : null;
     Reply description = description();
+    activity = new ActivityMeters(backend.manifest(), meters);
     queues.report(meters);
     Gauge.builder("reach.names", backend.dictionary().names(), Names::size).register(meters);
     Gauge.builder("reach.names.bytes", backend.dictionary(), Dictionary::bytesUsed)
@@ -196,7 +200,9 @@ public final class Gateway implements AutoCloseable {
 
     var control = new ControlRoutes(backend, cluster);
     AdmissionQueue queue = queues.control();
-    router.add(GET, "/v1/snapshot", READ, queue, control::snapshot);
+    var history = new HistoryRoutes(backend.manifest());
+    router.add(GET, "/v1/snapshot", READ, queue, history::snapshot);
+    router.add(GET, "/v1/history", READ, queue, history::list);
     router.add(GET, "/v1/fence", READ, queue, control::fence);
     router.add(GET, "/v1/sketch-specs/current", READ, queue, control::currentSpec);
     router.add(POST, Router.INIT, OPERATE, queue, control::init);
@@ -246,6 +252,7 @@ public final class Gateway implements AutoCloseable {
 
   /// Teams get no series that names a token, since those tell of other teams.
   private Reply metrics(Exchange exchange) {
+    activity.refresh();
     String text = meters.scrape();
     if (exchange.caller().isTeam()) {
       text = SERIES_OF_A_TOKEN.matcher(text).replaceAll("");

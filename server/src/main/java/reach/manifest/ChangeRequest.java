@@ -23,6 +23,7 @@ import reach.base.DigestCases;
 /// @param expiry absent if the rules of expiry have no bearing on it
 /// @param bearer the [Token#sha256] of an issued token that sent it, which must not be revoked by
 ///   its commit. Absent below format level 8.
+/// @param summary for the history. Absent below format level 9, and where the effect says it all.
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ChangeRequest(
     @Nullable IdempotencyKey key,
@@ -34,7 +35,8 @@ public record ChangeRequest(
     @Nullable Digests digests,
     @Nullable DigestUse digestUse,
     Expiry.@Nullable Terms expiry,
-    @Nullable String bearer) {
+    @Nullable String bearer,
+    @Nullable ChangeSummary summary) {
   /// A request with no key that changes only pairs.
   public static final ChangeRequest PLAIN = new ChangeRequest(null, null);
 
@@ -49,7 +51,7 @@ public record ChangeRequest(
       @Nullable List<Kind> kinds,
       @Nullable Fence fence,
       @Nullable Long noAddsSince) {
-    this(key, effect, kinds, fence, noAddsSince, null, null, null, null, null);
+    this(key, effect, kinds, fence, noAddsSince, null, null, null, null, null, null);
   }
 
   /// The cases of a change's digests and UUIDs, for the [reach.manifest.legacy.CaseTable].
@@ -79,27 +81,62 @@ public record ChangeRequest(
 
   public ChangeRequest unlessAddedSince(long mark) {
     return new ChangeRequest(
-        key, effect, kinds, fence, mark, waitedAt, digests, digestUse, expiry, bearer);
+        key, effect, kinds, fence, mark, waitedAt, digests, digestUse, expiry, bearer, summary);
   }
 
   public ChangeRequest under(IdempotencyKey its) {
     return new ChangeRequest(
-        its, effect, kinds, fence, noAddsSince, waitedAt, digests, digestUse, expiry, bearer);
+        its,
+        effect,
+        kinds,
+        fence,
+        noAddsSince,
+        waitedAt,
+        digests,
+        digestUse,
+        expiry,
+        bearer,
+        summary);
   }
 
   public ChangeRequest behind(@Nullable Fence renewed) {
     return new ChangeRequest(
-        key, effect, kinds, renewed, noAddsSince, waitedAt, digests, digestUse, expiry, bearer);
+        key,
+        effect,
+        kinds,
+        renewed,
+        noAddsSince,
+        waitedAt,
+        digests,
+        digestUse,
+        expiry,
+        bearer,
+        summary);
   }
 
   public ChangeRequest sentWith(@Nullable String token) {
     return new ChangeRequest(
-        key, effect, kinds, fence, noAddsSince, waitedAt, digests, digestUse, expiry, token);
+        key,
+        effect,
+        kinds,
+        fence,
+        noAddsSince,
+        waitedAt,
+        digests,
+        digestUse,
+        expiry,
+        token,
+        summary);
+  }
+
+  public ChangeRequest summedUpAs(ChangeSummary its) {
+    return new ChangeRequest(
+        key, effect, kinds, fence, noAddsSince, waitedAt, digests, digestUse, expiry, bearer, its);
   }
 
   public ChangeRequest waitingSince(long mark) {
     return new ChangeRequest(
-        key, effect, kinds, fence, noAddsSince, mark, digests, digestUse, expiry, bearer);
+        key, effect, kinds, fence, noAddsSince, mark, digests, digestUse, expiry, bearer, summary);
   }
 
   /// With these terms. A load does not count the rows that they drop.
@@ -110,14 +147,24 @@ public record ChangeRequest(
             ? new Stage(load, batch.without(expired))
             : effect;
     return new ChangeRequest(
-        key, net, kinds, fence, noAddsSince, waitedAt, digests, digestUse, terms, bearer);
+        key, net, kinds, fence, noAddsSince, waitedAt, digests, digestUse, terms, bearer, summary);
   }
 
   public ChangeRequest with(DigestUse use) {
     return use.hasNone()
         ? this
         : new ChangeRequest(
-            key, effect, kinds, fence, noAddsSince, waitedAt, digests, use, expiry, bearer);
+            key,
+            effect,
+            kinds,
+            fence,
+            noAddsSince,
+            waitedAt,
+            digests,
+            use,
+            expiry,
+            bearer,
+            summary);
   }
 
   /// What a request changes in the manifest.

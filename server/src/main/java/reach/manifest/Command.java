@@ -149,6 +149,25 @@ public sealed interface Command {
   /// @param throughMillis the latest end that has passed, or 0
   record EndTokens(long throughMillis) implements Command {}
 
+  /// Gives the commands that follow the time of the leader's wall clock, for the history of
+  /// changes. From format level 9 on, as are the next three.
+  record Stamp(long wallMillis) implements Command {}
+
+  /// The outcome has a page of the history of changes.
+  ///
+  /// @param bearer the [Token#sha256] of the only token whose changes count; absent for all
+  /// @param before the number of an entry
+  record ReadHistory(
+      @Nullable String bearer, long sinceMillis, String prefix, long before, int limit)
+      implements Query {}
+
+  /// The outcome's number is the newest snapshot at that time. It is refused unless that can still
+  /// be pinned.
+  record FindSnapshot(long wallMillis) implements Query {}
+
+  /// The outcome has the [Activity].
+  record ReadActivity() implements Query {}
+
   /// Voids all that a node has claimed so far, and gives it a new boot number for later claims. A
   /// node that is not a member joins. A copy of a request that was granted only tells the node's
   /// current number.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestSettings;
+import reach.api.HistoryPage;
 import reach.base.Reason;
 import reach.manifest.ManifestReader.ActiveSpec;
 
@@ -18,6 +19,8 @@ import reach.manifest.ManifestReader.ActiveSpec;
 /// @param signs what a [Command.ReadFeed] found
 /// @param backupPlaces what a [Command.ReadBackupPlaces] found
 /// @param spool what a [Command.FindSpool] found
+/// @param history what a [Command.ReadHistory] found
+/// @param activity what a [Command.ReadActivity] found
 /// @param unusedThrough see [ManifestReader.Head]
 /// @param describedAt likewise
 /// @param thirdLevelAfter likewise
@@ -33,6 +36,8 @@ public record Outcome(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> signs,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupPlaces backupPlaces,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Spool spool,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable HistoryPage history,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Activity activity,
     Progress progress,
     List<ActiveSpec> specs,
     long unusedThrough,

@@ -65,6 +65,7 @@ class TeamTokensTest extends WithStores {
           "GET /v1/loads/{id}",
           "POST /v1/loads/{id}/commit",
           "DELETE /v1/loads/{id}",
+          "GET /v1/history",
           "GET /v1/segments",
           "GET /v1/segment-ids");
 

@@ -135,6 +135,22 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 9m
         exp_samples: [{labels: '{alertname="ReachErasuresUnsaved"}', value: 1}]
+  - name: a feed and the backups stop
+    interval: 1m
+    input_series:
+      - {series: 'reach_token_last_write_seconds{job="r", role="producer", token="a"}', values: '0+0x3000'}
+      - {series: 'reach_token_last_write_seconds{job="r", role="operator", token="b"}', values: '0+0x3000'}
+      - {series: 'reach_last_backup_seconds{job="r"}', values: '1+0x3000'}
+      - {series: 'reach_last_backup_seconds{job="never"}', values: '0+0x3000'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 47h
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 49h
+        exp_samples:
+          - {labels: '{alertname="ReachFeedSilent"}', value: 1}
+          - {labels: '{alertname="ReachBackupOld"}', value: 1}
   - name: a node stops
     interval: 30s
     input_series:

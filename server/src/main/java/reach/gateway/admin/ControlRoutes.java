@@ -66,11 +66,6 @@ public record ControlRoutes(Backend backend, ClusterName cluster) {
 
   record FenceMark(long mark, String cluster) {}
 
-  public Reply snapshot(Exchange exchange) {
-    return Reply.ok(
-        Map.of("snapshot", exchange.solve(When.NOW, backend.manifest()::markedSnapshot)));
-  }
-
   public Reply fence(Exchange exchange) {
     long mark = exchange.solve(When.NOW, backend.manifest()::fenceMark);
     return Reply.ok(new FenceMark(mark, cluster.get()));

@@ -3,12 +3,14 @@ package reach.gateway.batch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Deadline;
 import reach.change.PairBatch;
 import reach.manifest.ChangeRequest.Kind;
+import reach.manifest.PrefixCover;
 import reach.names.Dictionary;
 import reach.names.NameList;
 import reach.sketch.Household;
@@ -36,6 +38,7 @@ public final class Batch implements BatchCsv.Sink, FormConverter.Target, AutoClo
   private final PairBatch pairs;
   private final NameList windowNames = new NameList();
   private final NameList waitingNames = new NameList();
+  private final PrefixCover prefixes = new PrefixCover();
   private final NewNames queuedNames;
   private int provisionalNumbers;
   private int windowStart;
@@ -75,6 +78,7 @@ public final class Batch implements BatchCsv.Sink, FormConverter.Target, AutoClo
       boolean removes) {
     if (!windowNames.endsWith(bytes, segment, segmentLength)) {
       windowNames.add(bytes, segment, segmentLength);
+      prefixes.add(bytes, segment, segmentLength);
     }
     digests.fold(bytes, household, householdLength, removes, this);
     if (pairs.size() - windowStart >= WINDOW_ROWS) {
@@ -92,6 +96,11 @@ public final class Batch implements BatchCsv.Sink, FormConverter.Target, AutoClo
       hasAdds = true;
       pairs.add(fingerprint, windowNames.size() - 1);
     }
+  }
+
+  /// A few that cover its segments' IDs.
+  List<String> prefixes() {
+    return prefixes.toList();
   }
 
   /// What its rows do.

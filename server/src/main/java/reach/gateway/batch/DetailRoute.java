@@ -23,6 +23,8 @@ import reach.io.DetailCsv;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
+import reach.manifest.ChangeSummary;
+import reach.manifest.PrefixCover;
 import reach.names.Dictionary;
 import reach.names.NameList;
 import reach.sketch.Sharding;
@@ -104,9 +106,13 @@ public record DetailRoute(Backend backend, Sharding sharding) {
       return new Saved(backend.manifest().markedSnapshot(deadline), false);
     }
     var batch = new DetailBatch();
+    var cover = new PrefixCover();
     for (int i = 0; i < numbers.length; i++) {
       byte[] name = rows.get(i).name();
       String cpm = rows.get(i).cpm();
+      if (numbers[i] >= 0) {
+        cover.add(rows.get(i).segment(), 0, rows.get(i).segment().length);
+      }
       if (numbers[i] >= 0 && name != null) {
         batch.set(Detail.NAME, numbers[i], name);
       }
@@ -117,6 +123,9 @@ public record DetailRoute(Backend backend, Sharding sharding) {
             cpm.isEmpty() ? new byte[0] : Detail.valueOfCpm(DetailCsv.thousandths(cpm)));
       }
     }
+    long described = Arrays.stream(numbers).filter(number -> number >= 0).distinct().count();
+    idempotency.sumUp(
+        new ChangeSummary(ChangeSummary.DETAILS, cover.toList(), described, null, null));
     return idempotency.append(
         BlockParts.of(batch.slices(sharding.groups())),
         idempotency.request(new ChangeRequest.Describe(known), ChangeRequest.Kind.SETS),

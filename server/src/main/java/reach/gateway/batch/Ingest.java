@@ -54,6 +54,7 @@ import reach.gateway.http.Reply;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
+import reach.manifest.ChangeSummary;
 import reach.manifest.DigestUse;
 import reach.manifest.LoadContents;
 import reach.manifest.client.SendWindow;
@@ -190,7 +191,11 @@ public final class Ingest {
                 () -> new Refusal(Reason.OVERTAKEN, "this batch is not kept here; send it whole"));
     var again =
         new Sliced(
-            first.parts(), idempotency.repeating(first.request()), first.rows(), first.day());
+            first.parts(),
+            idempotency.repeating(first.request()),
+            first.rows(),
+            first.day(),
+            first.prefixes());
     exchange.reservation().growTo(COPIES_IN_FLIGHT * again.parts().bytes());
     try {
       return saveInTurn(again, idempotency, exchange);
@@ -259,6 +264,11 @@ public final class Ingest {
     if (batch.rows() == 0 && request.key() == null && !staged) {
       return Reply.ok(new Receipt(backend.manifest().markedSnapshot(deadline), 0, 0));
     }
+    if (!staged) {
+      long rows = batch.rows();
+      idempotency.sumUp(
+          new ChangeSummary(ChangeSummary.BATCHES, batch.prefixes(), null, rows, null));
+    }
     Saved saved = idempotency.append(dated.parts(), request.on(dated.terms()), deadline);
     if (saved.replayed()) {
       return replay(saved, batch.rows(), batch.day(), idempotency);
@@ -325,15 +335,12 @@ public final class Ingest {
               Destination.of(load, prefix));
       followErasures(digests.spellings(), use, exchange);
       PairBatch pairs = batch.finish(deadline);
-      Sliced sliced =
-          load == LIVE
-              ? new Sliced(
-                  BlockParts.of(pairs.slices(sharding)),
-                  idempotency.request(null, batch.kinds()),
-                  rows.get(),
-                  day)
-              : staged(pairs, load, idempotency, day);
-      return new Sliced(sliced.parts(), sliced.request().with(use), rows.get(), day);
+      if (load != LIVE) {
+        return staged(pairs, load, idempotency, use, rows.get(), day);
+      }
+      ChangeRequest request = idempotency.request(null, batch.kinds()).with(use);
+      return new Sliced(
+          BlockParts.of(pairs.slices(sharding)), request, rows.get(), day, batch.prefixes());
     }
   }
 
@@ -381,17 +388,25 @@ public final class Ingest {
   }
 
   private Sliced staged(
-      PairBatch pairs, long load, Idempotency idempotency, @Nullable LocalDate day) {
+      PairBatch pairs,
+      long load,
+      Idempotency idempotency,
+      DigestUse use,
+      int rows,
+      @Nullable LocalDate day) {
     RoaringBitmap segments = pairs.segments();
     new ChangeSize(segments.getLongCardinality(), pairs.size(), sharding).check("the load");
     byte[] shared = SliceFormat.write(new Change.Declare(load, segments.toArray()));
     return new Sliced(
         new BlockParts(shared, pairs.slices(sharding, load)),
-        idempotency.request(
-            new ChangeRequest.Stage(
-                load, LoadContents.of(pairs.size(), segments, pairs.distinctPairs()))),
-        pairs.size(),
-        day);
+        idempotency
+            .request(
+                new ChangeRequest.Stage(
+                    load, LoadContents.of(pairs.size(), segments, pairs.distinctPairs())))
+            .with(use),
+        rows,
+        day,
+        List.of());
   }
 
   /// One upload's use of the parsers' cores. It holds one only while it has something to parse, and

@@ -3,6 +3,7 @@ package reach.gateway.batch;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,12 @@ final class KeptBatches {
   ///
   /// @param parts without days, since the rules or the date may change before it is saved
   /// @param day the one that it names, if any
-  record Sliced(BlockParts parts, ChangeRequest request, int rows, @Nullable LocalDate day) {}
+  record Sliced(
+      BlockParts parts,
+      ChangeRequest request,
+      int rows,
+      @Nullable LocalDate day,
+      List<String> prefixes) {}
 
   /// @param cluster whose numbers for segments it has
   private record Kept(Sliced batch, String cluster, Deadline expiry) {

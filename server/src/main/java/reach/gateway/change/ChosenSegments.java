@@ -13,6 +13,7 @@ import reach.gateway.http.Backend;
 import reach.gateway.http.Exchange;
 import reach.gateway.http.JsonBody;
 import reach.gateway.http.Limits;
+import reach.manifest.PrefixCover;
 import reach.plan.Names;
 
 /// The segments that a change names, by ID and by prefix.
@@ -48,6 +49,11 @@ public record ChosenSegments(Selection selection, Names names) {
         selection.segments().stream().mapToInt(names::find).filter(at -> at >= 0).toArray();
     return RoaringBitmap.or(
         RoaringBitmap.bitmapOfUnordered(named), names.withPrefixes(selection.prefixes()));
+  }
+
+  /// For the history.
+  public static List<String> prefixesOf(Selection selection) {
+    return new PrefixCover().addAll(selection.prefixes()).addAll(selection.segments()).toList();
   }
 
   public List<String> unknownIds() {

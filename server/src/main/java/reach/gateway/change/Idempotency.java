@@ -35,9 +35,11 @@ import reach.gateway.http.Reply;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
+import reach.manifest.ChangeSummary;
 import reach.manifest.IdempotencyKey;
 import reach.manifest.Outcome;
 import reach.manifest.client.Administration;
+import reach.wire.FormatLevel;
 
 /// One change's `Idempotency-Key` and fence, if it has them, and a digest of what it says. Every
 /// change is made through here, so that all its copies end alike. Not thread-safe.
@@ -55,6 +57,7 @@ public final class Idempotency {
   private final @Nullable Fence fence;
   private final HashStream64 digest = Hashing.xxh3_64().hashStream();
   private @Nullable IdempotencyKey repeated;
+  private @Nullable ChangeSummary summary;
   private final long unique = ThreadLocalRandom.current().nextLong();
 
   /// @param parameters those that the query may have. Any other is refused, since a change that
@@ -173,11 +176,25 @@ public final class Idempotency {
     }
   }
 
+  /// Says what the history is to tell of the change that is [appended][#append] next.
+  public void sumUp(ChangeSummary change) {
+    summary = change;
+  }
+
+  private ChangeRequest summedUp(ChangeRequest request) {
+    return summary == null || backend.manifest().layout().view().level() < FormatLevel.THIRD
+        ? request
+        : request.summedUpAs(summary);
+  }
+
   /// Saves the change, unless its sender goes before it can be committed.
   public Saved append(BlockParts parts, ChangeRequest request, Deadline deadline) {
     return turnTaking.commit(
         request,
-        next -> backend.blocks().append(parts, next, exchange::senderIsKnownToHaveGone, deadline),
+        next ->
+            backend
+                .blocks()
+                .append(parts, summedUp(next), exchange::senderIsKnownToHaveGone, deadline),
         deadline);
   }
 

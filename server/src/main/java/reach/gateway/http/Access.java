@@ -42,6 +42,7 @@ public record Access(FoundingToken foundingToken, IssuedSecrets tags, Authentica
           "GET /v1/segments",
           "GET /v1/segment-ids",
           "GET /v1/snapshot",
+          "GET /v1/history",
           "GET /v1/fence",
           "GET /v1/sketch-specs/current",
           "GET /v1/digests",

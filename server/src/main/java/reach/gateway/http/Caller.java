@@ -16,9 +16,15 @@ import reach.manifest.Token;
 /// @param endMillis when the token expires
 /// @param mayPlan whether it may learn how segments overlap
 public record Caller(
-    Scope scope, @Nullable String salt, @Nullable String bearer, long endMillis, boolean mayPlan) {
+    Scope scope,
+    @Nullable String salt,
+    @Nullable String bearer,
+    long endMillis,
+    boolean mayPlan,
+    boolean isOperator) {
   static final Caller UNLIMITED =
-      new Caller(Scope.ALL, null, null, Long.MAX_VALUE, /* mayPlan= */ true);
+      new Caller(
+          Scope.ALL, null, null, Long.MAX_VALUE, /* mayPlan= */ true, /* isOperator= */ true);
 
   /// 132 bits, in Base64.
   private static final int SIGNATURE_CHARACTERS = 22;
@@ -26,10 +32,16 @@ public record Caller(
   static Caller of(Token token) {
     Token.Team team = token.team();
     boolean mayPlan = Access.Right.PLAN.heldBy(token);
+    boolean isOperator = Access.Right.OPERATE.heldBy(token);
     return team == null
-        ? new Caller(Scope.ALL, null, token.sha256(), token.endMillis(), mayPlan)
+        ? new Caller(Scope.ALL, null, token.sha256(), token.endMillis(), mayPlan, isOperator)
         : new Caller(
-            new Scope(team.prefixes()), team.salt(), token.sha256(), token.endMillis(), mayPlan);
+            new Scope(team.prefixes()),
+            team.salt(),
+            token.sha256(),
+            token.endMillis(),
+            mayPlan,
+            isOperator);
   }
 
   /// The request as this token's.

@@ -140,6 +140,11 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
     return deadline;
   }
 
+  /// Has the access log tell what was asked.
+  public void log(Object question) {
+    upload.setAttribute(RequestRecord.QUESTION, RequestRecord.textOf(question));
+  }
+
   public Context context() {
     return context;
   }

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.EndPoint;
@@ -31,6 +33,7 @@ import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
+import reach.api.Headers;
 import reach.cluster.NodeConfig;
 
 /// The settings of Javalin and Jetty: the listener, threads, the page and its security headers.
@@ -163,6 +166,7 @@ public final class JettySettings {
     @Override
     public boolean handle(Request request, Response response, Callback done) {
       var upload = new Upload(request);
+      response.getHeaders().put(Headers.REQUEST_ID, newRequestId());
       Callback answered = Callback.from(() -> upload.discardRest(done), done::failed);
       Thread.startVirtualThread(
           () -> {
@@ -176,6 +180,10 @@ public final class JettySettings {
           });
       return true;
     }
+  }
+
+  private static String newRequestId() {
+    return HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
   }
 
   /// Answers what Jetty refuses before it reaches a route, such as a garbled request line.
@@ -192,6 +200,7 @@ public final class JettySettings {
     Reply reply = Problem.of(status, detail).toReply();
     reply.headers().forEach(response.getHeaders()::put);
     SECURITY_HEADERS.forEach(response.getHeaders()::put);
+    response.getHeaders().put(Headers.REQUEST_ID, newRequestId());
     response.write(true, ByteBuffer.wrap(reply.body()), done);
     return true;
   }

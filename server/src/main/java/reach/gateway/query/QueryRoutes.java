@@ -35,6 +35,7 @@ public record QueryRoutes(Queries queries, ClusterName cluster) {
     Scope scope = exchange.caller().scope();
     PlanRequest request =
         exchange.parseLists(json -> Questions.plan(json, scope, exchange::holdLists));
+    exchange.log(request);
     exchange.reservation().growTo((long) request.k() * BYTES_PER_PICK);
     Function<PlanRequest, PlanAnswer> solver =
         question ->
@@ -64,6 +65,7 @@ public record QueryRoutes(Queries queries, ClusterName cluster) {
     ReachRequest request =
         exchange.parseLists(
             json -> Questions.reach(json, exchange.caller().scope(), exchange::holdLists));
+    exchange.log(request);
     Supplier<ReachAnswer> answer =
         () -> withTotalReach(exchange, request, count(exchange, request.comparing(false)));
     return Reply.ok(onAKeptSnapshot(request.when(), answer).withCluster(cluster.get()));
@@ -139,6 +141,7 @@ public record QueryRoutes(Queries queries, ClusterName cluster) {
   public Reply search(Exchange exchange) {
     SearchRequest search =
         Search.parse(Objects.requireNonNullElse(exchange.context().queryString(), ""));
+    exchange.log(search);
     if (search.like() != null) {
       checkSeed(search.like().seed().allOf().getFirst(), exchange.caller());
     }

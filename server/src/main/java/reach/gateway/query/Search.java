@@ -1,14 +1,9 @@
 package reach.gateway.query;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
 import java.math.BigDecimal;
-import java.net.URLDecoder;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,16 +12,11 @@ import reach.api.Likeness;
 import reach.api.SearchRequest;
 import reach.api.SearchWords;
 import reach.api.Target;
-import reach.base.Reason;
-import reach.base.Refusal;
 import reach.base.Words;
 import reach.gateway.http.Limits;
+import reach.gateway.http.QueryParameters;
 
 /// Reads the parameters of `GET /v1/segments` and `GET /v1/segment-ids`.
-///
-/// They are read from the raw query, always as UTF-8. Javalin would use the charset of the
-/// request's `Content-Type`, and drop or alter what it cannot decode, and so search for another
-/// prefix.
 final class Search {
   private static final Set<String> PARAMETERS =
       Set.of(
@@ -39,27 +29,21 @@ final class Search {
           "like",
           "min_index",
           "min_overlap");
-  private static final String DEFAULT_LIMIT = "20";
-  private static final String ENCODING_RULE =
-      "prefix, words and the other parameters must be percent-encoded UTF-8";
+  private static final int DEFAULT_LIMIT = 20;
 
   private Search() {}
 
   static SearchRequest parse(String query) {
-    Map<String, String> values = parameters(query, PARAMETERS);
+    Map<String, String> values = QueryParameters.parse(query, PARAMETERS);
     for (String name : List.of("prefix", "after")) {
       require(
           values.getOrDefault(name, "").getBytes(UTF_8).length <= Limits.ID_BYTES,
           name + " must be at most " + Limits.ID_BYTES + " bytes");
     }
-    String limit = values.getOrDefault("limit", DEFAULT_LIMIT);
-    require(
-        limit.matches("[1-9][0-9]{0,8}") && Integer.parseInt(limit) <= Limits.SEARCH_RESULTS,
-        "limit must be a whole number from 1 to " + Words.grouped(Limits.SEARCH_RESULTS));
     return new SearchRequest(
         values.getOrDefault("prefix", ""),
         String.join(" ", SearchWords.split("words", values.getOrDefault("words", ""))),
-        Integer.parseInt(limit),
+        QueryParameters.limit(values, DEFAULT_LIMIT, Limits.SEARCH_RESULTS),
         values.get("after"),
         snapshot(values.get("snapshot")),
         values.get("cluster"),
@@ -88,7 +72,7 @@ final class Search {
   }
 
   static String parseId(String query) {
-    return checkedId("id", parameters(query, Set.of("id")).getOrDefault("id", ""));
+    return checkedId("id", QueryParameters.parse(query, Set.of("id")).getOrDefault("id", ""));
   }
 
   private static String checkedId(String name, String id) {
@@ -106,31 +90,5 @@ final class Search {
         text.matches("[0-9]{1,19}") && Long.parseUnsignedLong(text) >= 0,
         "snapshot must be a whole number from 0 to " + Words.grouped(Long.MAX_VALUE));
     return Long.valueOf(text);
-  }
-
-  private static Map<String, String> parameters(String query, Set<String> allowed) {
-    // The HTTP server puts U+FFFD in place of unescaped bytes that are not UTF-8.
-    require(query.indexOf('\uFFFD') < 0, ENCODING_RULE);
-    Map<String, String> values = new HashMap<>();
-    for (String parameter : query.split("&", -1)) {
-      if (!parameter.isEmpty()) {
-        String[] parts = parameter.split("=", 2);
-        String name = decode(parts[0]);
-        require(allowed.contains(name), "unknown parameter " + Limits.quoted(name));
-        String earlier = values.put(name, parts.length == 2 ? decode(parts[1]) : "");
-        require(earlier == null, name + " must be given once, and percent-encoded");
-      }
-    }
-    return values;
-  }
-
-  private static String decode(String escaped) {
-    try {
-      String raw = new String(escaped.getBytes(UTF_8), ISO_8859_1);
-      byte[] bytes = URLDecoder.decode(raw, ISO_8859_1).getBytes(ISO_8859_1);
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-    } catch (CharacterCodingException | IllegalArgumentException _) {
-      throw new Refusal(Reason.MALFORMED, ENCODING_RULE);
-    }
   }
 }

@@ -18,6 +18,7 @@ import reach.gateway.http.Reply;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
+import reach.manifest.ChangeSummary;
 import reach.manifest.Outcome;
 import reach.plan.SizeQuery;
 import reach.sketch.Sharding;
@@ -52,8 +53,12 @@ public record DeletionRoute(Backend backend, Sharding sharding, LargeChanges lar
           return new ListingChange(
               BlockParts.sharing(sharding.groups(), new Change.Delete(matches)), request);
         };
+    ChangeSize size = measure(chosen, deadline);
+    idempotency.sumUp(
+        new ChangeSummary(
+            "delete", ChosenSegments.prefixesOf(selection), size.segments(), size.pairs(), null));
     return large.inTurn(
-        measure(chosen, deadline),
+        size,
         idempotency,
         deadline,
         () -> ListingChange.save(chosen, deleting, backend, idempotency, deadline));

@@ -34,6 +34,7 @@ import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.BackupPlaces;
 import reach.manifest.ChangeRequest;
+import reach.manifest.ChangeSummary;
 import reach.manifest.Command;
 import reach.manifest.Outcome;
 import reach.sketch.Household;
@@ -74,6 +75,7 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
             : spellings(households, rules);
     List<Household> all = spellings.stream().flatMap(List::stream).distinct().toList();
     ChangeRequest request = idempotency.request(new ChangeRequest.Erase());
+    idempotency.sumUp(new ChangeSummary("erase", "households: " + spellings.size()));
     BlockParts parts = BlockParts.of(ErasureSlices.of(all, sharding));
     Saved saved =
         room.admitErasure(

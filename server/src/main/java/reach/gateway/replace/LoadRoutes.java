@@ -37,8 +37,10 @@ import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Fate;
+import reach.manifest.ChangeSummary;
 import reach.manifest.LoadContents;
 import reach.manifest.Outcome;
+import reach.manifest.PrefixCover;
 import reach.sketch.Sharding;
 
 /// Opens, measures and ends loads, each of which replaces whole segments. [Ingest] takes their
@@ -180,10 +182,31 @@ public record LoadRoutes(
       new StoredTwins(backend, scope, deadline).checkCommit(contents);
       figure = size.pairsBefore() << SEGMENT_BITS | size.segmentsEmptied();
       int segments = Math.toIntExact(size.segments());
+      idempotency.sumUp(
+          new ChangeSummary(
+              ChangeSummary.REPLACE,
+              prefixesOf(contents, deadline),
+              size.segments(),
+              contents.rows(),
+              "pairs before: " + size.pairsBefore()));
       var closing = new CloseLoad(load, Fate.COMMITTED, figure, segments);
       return new LoadCommit(
           closing, contents, rules, LoadCommit.emptiedBy(contents), /* resetsDays= */ false);
     }
+  }
+
+  private List<String> prefixesOf(LoadContents contents, Deadline deadline) {
+    String prefix = contents.prefix();
+    if (prefix != null) {
+      return List.of(prefix);
+    }
+    backend.dictionary().sync(deadline);
+    var cover = new PrefixCover();
+    for (int segment : contents.readSegments()) {
+      byte[] id = backend.dictionary().names().bytes(segment);
+      cover.add(id, 0, id.length);
+    }
+    return cover.toList();
   }
 
   private ChangeSize changeOf(LoadSize size) {

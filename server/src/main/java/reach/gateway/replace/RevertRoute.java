@@ -26,6 +26,7 @@ import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Fate;
+import reach.manifest.ChangeSummary;
 import reach.manifest.LoadContents;
 import reach.manifest.Outcome;
 import reach.manifest.client.SendWindow;
@@ -157,6 +158,13 @@ public final class RevertRoute {
     Deadline committing = exchange.deadline();
     // Filling the load may have taken minutes.
     exchange.checkToken(committing);
+    idempotency.sumUp(
+        new ChangeSummary(
+            "revert",
+            ChosenSegments.prefixesOf(order.selection),
+            work.size.segments(),
+            work.contents.rows(),
+            "to snapshot " + order.snapshot));
     Supplier<Saved> attempt =
         () -> {
           LoadRules rules = backend.dating().rulesFor(work.contents, committing);

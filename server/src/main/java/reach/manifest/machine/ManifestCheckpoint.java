@@ -25,13 +25,14 @@ import reach.wire.WireWriter;
 ///
 ///     varint   format version
 ///     bytes    the body: [Fields] as length-prefixed JSON, the [BlockLog], the [RequestTables],
-///              the [SpoolTable]
+///              the [SpoolTable], the [ChangeHistory]
 ///     4        CRC32C of the body, plus the version from version 3 on
 ///
 /// Version 1, which release 0.3.0 wrote, lacks the request tables. Version 2, of 0.4.0 and 0.5.0,
 /// lacks the fences, the digests' cases and the keys' endings. Version 3, of 0.6.0, lacks the settings of digests and the keys' figures.
-/// Version 4, of format level 7, takes 24 bytes for a figure. Version 5, of level 8, lacks the spools.
-record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
+/// Version 4, of format level 7, takes 24 bytes for a figure. Version 5, of level 8, lacks the spools and the history.
+record ManifestCheckpoint(
+    Fields fields, BlockLog log, RequestTables requests, ChangeHistory changes) {
   private static final int VERSION = 6;
   private static final int VERSION_WITHOUT_SPOOLS = 5;
   private static final int VERSION_WITH_NAMED_FIGURES = 4;
@@ -72,12 +73,14 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
     SpoolTable spools = log.spools().copy();
     Consumer<WireWriter> tables =
         log.capture().andThen(requests.capture(figuresIn(version, fields)));
+    Consumer<WireWriter> history = changes.capture();
     return () -> {
       var body = new WireWriter();
       body.writeBytes(Json.write(fields));
       tables.accept(body);
       if (version > VERSION_WITHOUT_SPOOLS) {
         spools.write(body);
+        history.accept(body);
       }
       byte[] bytes = body.toBytes();
       var out = new WireWriter(bytes.length + 32);
@@ -112,10 +115,11 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
                 version > VERSION_WITHOUT_FENCES,
                 figuresIn(version, fields),
                 fields.digests());
-    if (version > VERSION_WITHOUT_SPOOLS) {
-      log.readSpools(body);
+    if (version <= VERSION_WITHOUT_SPOOLS) {
+      return new ManifestCheckpoint(fields, log, requests, new ChangeHistory());
     }
-    return new ManifestCheckpoint(fields, log, requests);
+    log.readSpools(body);
+    return new ManifestCheckpoint(fields, log, requests, ChangeHistory.read(body));
   }
 
   private static int versionAt(int level) {

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
+import reach.api.HistoryPage;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Scope;
@@ -30,6 +31,7 @@ import reach.catalog.StateMachine;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.cluster.VoterSet;
+import reach.manifest.Activity;
 import reach.manifest.Audit;
 import reach.manifest.BackupPlaces;
 import reach.manifest.Block;
@@ -37,6 +39,7 @@ import reach.manifest.BlockPage;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Fate;
+import reach.manifest.ChangeSummary;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.manifest.Expiry;
@@ -110,33 +113,23 @@ public final class ManifestMachine implements StateMachine {
   }
 
   /// What a command gives, beside the state after it.
-  private record Result(
-      long number,
-      List<Verdict> verdicts,
-      @Nullable LoadContents load,
-      @Nullable DigestSettings digests,
-      @Nullable Expiry expiry,
-      @Nullable List<String> signs,
-      @Nullable BackupPlaces backupPlaces,
-      @Nullable Spool spool) {
+  ///
+  /// @param found goes into the [Outcome]'s field of its type
+  private record Result(long number, List<Verdict> verdicts, @Nullable Object found) {
     static final Result NONE = of(0);
 
-    Result(
-        long number,
-        List<Verdict> verdicts,
-        @Nullable LoadContents load,
-        @Nullable DigestSettings digests,
-        @Nullable Expiry expiry,
-        @Nullable List<String> signs) {
-      this(number, verdicts, load, digests, expiry, signs, null, null);
-    }
-
-    Result(long number, List<Verdict> verdicts, @Nullable LoadContents load) {
-      this(number, verdicts, load, null, null, null);
-    }
+    private record Signs(List<String> all) {}
 
     static Result of(long number) {
       return new Result(number, List.of(), null);
+    }
+
+    static Result finding(@Nullable Object found) {
+      return new Result(0, List.of(), found);
+    }
+
+    <T> @Nullable T foundAs(Class<T> type) {
+      return type.isInstance(found) ? type.cast(found) : null;
     }
   }
 
@@ -156,6 +149,7 @@ public final class ManifestMachine implements StateMachine {
   private TreeMap<String, Long> householdLimits = new TreeMap<>();
   private TreeMap<String, Integer> levels = new TreeMap<>();
   private FeedSigns feeds = new FeedSigns(List.of());
+  private ChangeHistory changes = new ChangeHistory();
   private long epoch;
   private long unusedThrough;
   private long describedAt;
@@ -186,7 +180,8 @@ public final class ManifestMachine implements StateMachine {
     this(config, SketchSpec.DEFAULT);
   }
 
-  /// @param clock tells a leader which tokens have expired. Applying a command never reads it.
+  /// @param clock tells a leader the time of changes, and which tokens have expired. Applying a
+  ///   command never reads it.
   public ManifestMachine(NodeConfig config, InstantSource clock) {
     this(config, SketchSpec.DEFAULT, clock);
   }
@@ -251,9 +246,16 @@ public final class ManifestMachine implements StateMachine {
             .mapToLong(Token::endMillis)
             .max()
             .orElse(0);
-    return isRaised() && ended != Objects.requireNonNullElse(tokensEndedMillis, 0L)
-        ? List.of(Versioned.write(new Envelope(Long.MAX_VALUE, new Command.EndTokens(ended))))
-        : List.of();
+    var commands = new ArrayList<Command>();
+    if (isRaised() && ended != Objects.requireNonNullElse(tokensEndedMillis, 0L)) {
+      commands.add(new Command.EndTokens(ended));
+    }
+    if (keepsHistory()) {
+      commands.add(new Command.Stamp(now.toEpochMilli()));
+    }
+    return commands.stream()
+        .map(command -> Versioned.write(new Envelope(Long.MAX_VALUE, command)))
+        .toList();
   }
 
   @Override
@@ -283,6 +285,9 @@ public final class ManifestMachine implements StateMachine {
           progress().includes(before) && layout.view().version() >= viewBefore,
           "a command took the manifest back");
       checkInvariants();
+      if (!(envelope.command() instanceof Command.Query)) {
+        changes.noteNewest(log.snapshot(), timeline.horizon());
+      }
       committed.raise(log.snapshot());
       return outcome(null, "", result, envelope.viewVersion());
     } catch (Refusal refusal) {
@@ -309,6 +314,16 @@ public final class ManifestMachine implements StateMachine {
 
   private boolean isRaised() {
     return layout.view().level() >= FormatLevel.SECOND;
+  }
+
+  private boolean keepsHistory() {
+    return layout.view().level() >= FormatLevel.THIRD;
+  }
+
+  private void record(ChangeHistory.Sender sender, ChangeSummary summary) {
+    if (keepsHistory()) {
+      changes.add(sender, summary, log.snapshot());
+    }
   }
 
   /// A restore's erasures are not noted.
@@ -349,12 +364,14 @@ public final class ManifestMachine implements StateMachine {
             detail,
             result.number(),
             result.verdicts(),
-            result.load(),
-            result.digests(),
-            result.expiry(),
-            result.signs(),
-            result.backupPlaces(),
-            result.spool(),
+            result.foundAs(LoadContents.class),
+            result.foundAs(DigestSettings.class),
+            result.foundAs(Expiry.class),
+            result.found() instanceof Result.Signs(var signs) ? signs : null,
+            result.foundAs(BackupPlaces.class),
+            result.foundAs(Spool.class),
+            result.foundAs(HistoryPage.class),
+            result.foundAs(Activity.class),
             progress(),
             timeline.specs(),
             unusedThrough,
@@ -381,9 +398,20 @@ public final class ManifestMachine implements StateMachine {
       throw new Refusal(Reason.CONFLICT, "this request has taken effect already");
     }
     var _ = judgeBearer(asked).orRefuse();
+    // A token may revoke itself.
+    var sender = ChangeHistory.Sender.of(asked, layout.view());
+    List<Object> before = settings();
     Result result = applyAlone(envelope);
+    if (!settings().equals(before)) {
+      record(sender, Summaries.ofSetting(envelope.command()));
+    }
     requests.addSetting(asked, (int) number, log.snapshot(), timeline.timeMillis());
     return result;
+  }
+
+  /// Differs once any setting has changed.
+  private List<Object> settings() {
+    return List.of(layout.view().version(), log.snapshot(), requests.digests().settings());
   }
 
   /// Applies the command, and leaves aside the request that it may serve.
@@ -421,8 +449,7 @@ public final class ManifestMachine implements StateMachine {
         requests.erasures().markPurged(through);
       }
       case Command.ReadExpiry(long known) -> {
-        return new Result(
-            0, List.of(), null, null, expiry.fingerprint() == known ? null : expiry, null);
+        return Result.finding(expiry.fingerprint() == known ? null : expiry);
       }
       case Command.SetDate(int from, int to) -> {
         if (from == expiry.today() && to != from) {
@@ -437,8 +464,7 @@ public final class ManifestMachine implements StateMachine {
         return Result.of(Objects.requireNonNullElse(pinSeconds, 0));
       }
       case Command.ReadDigests() -> {
-        return new Result(
-            mayHaveErased() ? 0 : 1, List.of(), null, requests.digests().settings(), null, null);
+        return new Result(mayHaveErased() ? 0 : 1, List.of(), requests.digests().settings());
       }
       case Command.SetDigestCase(var setting, var replacing) ->
           requests
@@ -471,7 +497,7 @@ public final class ManifestMachine implements StateMachine {
       case Command.ReadFeed(String feed, var prefixes) -> {
         var reader = new Scope(prefixes);
         int withheld = feeds.withholds(feed, reader) ? 1 : 0;
-        return new Result(withheld, List.of(), null, null, null, feeds.of(feed, reader));
+        return new Result(withheld, List.of(), new Result.Signs(feeds.of(feed, reader)));
       }
       case Command.ReadPurged() -> {
         return Result.of(requests.erasures().purgedThrough());
@@ -487,6 +513,16 @@ public final class ManifestMachine implements StateMachine {
         }
       }
       case Command.EndTokens(long through) -> tokensEndedMillis = through;
+      case Command.Stamp(long wallMillis) -> changes.stamp(wallMillis);
+      case Command.ReadHistory asked -> {
+        return Result.finding(changes.page(asked));
+      }
+      case Command.FindSnapshot(long wallMillis) -> {
+        return Result.of(changes.times().pinnableAt(wallMillis, timeline.horizon()));
+      }
+      case Command.ReadActivity() -> {
+        return Result.finding(changes.activity());
+      }
       case Command.Boot boot -> {
         return Result.of(boot(boot));
       }
@@ -507,7 +543,7 @@ public final class ManifestMachine implements StateMachine {
       case Command.CommitSpool spool -> commitSpool(spool);
       case Command.FindSpool(int group, long after) -> {
         Spool spool = log.spools().following(group, after).orElse(null);
-        return new Result(log.floor(group), List.of(), null, null, null, null, null, spool);
+        return new Result(log.floor(group), List.of(), spool);
       }
       case Command.Place(long decidedOn, var moves) -> {
         expectEpoch(decidedOn);
@@ -546,8 +582,12 @@ public final class ManifestMachine implements StateMachine {
       }
       case Command.AddToken(long decidedOn, Token token) ->
           change(ViewChanges.addToken(layout.view(), decidedOn, token));
-      case Command.RevokeToken(Token token) ->
-          change(ViewChanges.revokeToken(layout.view(), token));
+      case Command.RevokeToken(Token token) -> {
+        if (layout.view().tokens().contains(token)) {
+          changes.forgetWriter(token.name());
+        }
+        change(ViewChanges.revokeToken(layout.view(), token));
+      }
       case Command.NoteBackup(long snapshot) -> {
         if (isRaised() && backedUp instanceof TreeSet<Long>) {
           backedUp = new LinkedHashSet<>(backedUp);
@@ -572,9 +612,12 @@ public final class ManifestMachine implements StateMachine {
             1 + candidates.stream().map(backupFolders::contains).toList().indexOf(true));
       }
       case Command.ReadBackupPlaces() -> {
-        return new Result(0, List.of(), null, null, null, null, backupPlaces, null);
+        return Result.finding(backupPlaces);
       }
-      case Command.NoteBackupPlace(var place) -> backupPlaces = backupPlaces.afterBackup(place);
+      case Command.NoteBackupPlace(var place) -> {
+        backupPlaces = backupPlaces.afterBackup(place);
+        changes.noteBackup();
+      }
       case Command.NoteErasuresSaved(long run, var saved) ->
           backupPlaces = backupPlaces.afterSaving(run, saved);
       case Command.ForgetBackupPlace(long run) -> backupPlaces = backupPlaces.forgetting(run);
@@ -589,6 +632,7 @@ public final class ManifestMachine implements StateMachine {
         pinSeconds = pinSeconds == null ? restoredPin : pinSeconds;
         timeline = timeline.from(log.snapshot(), newestSpec());
         barEarlierFences(strict);
+        record(ChangeHistory.Sender.CLUSTER, new ChangeSummary("restore", null));
       }
       case Command.Found(String id, var spec, var level) -> {
         if (history == null) {
@@ -699,6 +743,10 @@ public final class ManifestMachine implements StateMachine {
     asked.forEach(request -> requests.add(request, snapshot, now));
     asked.forEach(request -> expiry = expiry.after(request, now));
     for (ChangeRequest request : asked) {
+      if (restore == null || restore.whole()) {
+        Summaries.of(request)
+            .ifPresent(summary -> record(ChangeHistory.Sender.of(request, layout.view()), summary));
+      }
       if (request.effect() instanceof ChangeRequest.SetPinPeriod(int seconds)) {
         pinSeconds = seconds;
       }
@@ -806,9 +854,9 @@ public final class ManifestMachine implements StateMachine {
   }
 
   /// A loss that is news renames the cluster, and ends every pin, also those that name no cluster.
-  private void recordLoss(boolean strict, Runnable record) {
+  private void recordLoss(boolean strict, Runnable noting) {
     Optional<String> before = clusterName();
-    record.run();
+    noting.run();
     if (clusterName().equals(before)) {
       return;
     }
@@ -817,6 +865,7 @@ public final class ManifestMachine implements StateMachine {
       skip(true, era);
       timeline = timeline.from(log.snapshot(), newestSpec());
     }
+    record(ChangeHistory.Sender.CLUSTER, new ChangeSummary("loss", null));
   }
 
   /// An empty cluster stays at snapshot 0, which is the same in all. Its first number comes from
@@ -985,7 +1034,7 @@ public final class ManifestMachine implements StateMachine {
             pinSeconds,
             tokensEndedMillis,
             requests.fences().stored());
-    return new ManifestCheckpoint(fields, log, requests).capture();
+    return new ManifestCheckpoint(fields, log, requests, changes).capture();
   }
 
   @Override
@@ -993,6 +1042,7 @@ public final class ManifestMachine implements StateMachine {
     ManifestCheckpoint saved = ManifestCheckpoint.read(checkpoint);
     log = saved.log();
     requests = saved.requests();
+    changes = saved.changes();
     requests
         .cases()
         .guesses()

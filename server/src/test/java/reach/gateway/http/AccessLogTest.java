@@ -1,14 +1,21 @@
 package reach.gateway.http;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static reach.gateway.TestGateway.json;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import reach.api.Headers;
+import reach.base.Json;
 import reach.gateway.WithGateway;
+import tools.jackson.databind.JsonNode;
 
 class AccessLogTest extends WithGateway {
   @Test
@@ -38,6 +45,31 @@ class AccessLogTest extends WithGateway {
                         "\"DELETE /v1/tokens/ana\" 200 ",
                         " - \"GET /v1/snapshot\" 401 ")
                     .doesNotContain(secret, "private"));
+  }
+
+  @Test
+  void theJsonLinesHaveEachQuestionAndTheIdThatItsAnswerCarried() {
+    String answered = idOf(server.post("/v1/plans", "{\"k\": 7}"));
+    String refused = idOf(server.send(server.request("/v1/tokens/a-secret").DELETE()));
+    String many = IntStream.range(0, 9_000).mapToObj("\"s%d\""::formatted).toList().toString();
+    String large = idOf(server.post("/v1/reach", "{\"segments\": " + many + "}"));
+
+    await()
+        .untilAsserted(
+            () -> {
+              Map<String, JsonNode> lines =
+                  Files.readAllLines(dir.resolve("access/0.jsonl")).stream()
+                      .map(Json.MAPPER::readTree)
+                      .collect(toMap(line -> line.get("request_id").asString(), line -> line));
+              assertThat(lines).containsOnlyKeys(answered, refused, large);
+              assertThat(lines.get(answered).at("/question/k").asInt()).isEqualTo(7);
+              assertThat(lines.get(refused).get("path").asString()).isEqualTo("/v1/tokens/-");
+              assertThat(lines.get(large).get("question").asString()).isEqualTo("too long");
+            });
+  }
+
+  private static String idOf(HttpResponse<String> answer) {
+    return answer.headers().firstValue(Headers.REQUEST_ID).orElseThrow();
   }
 
   private void get(String path, String token) throws IOException {

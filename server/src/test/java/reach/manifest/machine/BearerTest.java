@@ -76,8 +76,14 @@ class BearerTest {
     var outvoted = new ManifestMachine(Configs.of(4, 4, 2), () -> Instant.EPOCH);
     outvoted.restore(machine.save());
 
-    assertThat(machine.preface()).hasSize(1);
-    assertThat(outvoted.preface()).isEmpty();
+    assertThat(prefaceOf(machine)).hasAtLeastOneElementOfType(Command.EndTokens.class);
+    assertThat(prefaceOf(outvoted)).doesNotHaveAnyElementsOfTypes(Command.EndTokens.class);
+  }
+
+  private static List<Command> prefaceOf(ManifestMachine leader) {
+    return leader.preface().stream()
+        .map(each -> Versioned.read(each, Envelope.class).command())
+        .toList();
   }
 
   @Test

@@ -1,0 +1,272 @@
+package reach.manifest.machine;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import reach.api.HistoryPage;
+import reach.manifest.Activity;
+import reach.manifest.ChangeRequest;
+import reach.manifest.ChangeSummary;
+import reach.manifest.Command;
+import reach.manifest.PrefixCover;
+import reach.manifest.View;
+import reach.wire.WireReader;
+import reach.wire.WireWriter;
+
+/// The newest changes, with their times and senders. It is kept from format level 9 on, and stored
+/// as:
+///
+///     the [SnapshotTimes]
+///     8, 8     the wall clock, and the time of the last backup
+///     varint   how many entries follow, each as its number and its length-prefixed bytes
+///     varint   how many writers follow, each as its name and its [Writer]
+final class ChangeHistory {
+  static final int MOST_ENTRIES = 100_000;
+
+  private static final long MINUTE_MILLIS = 60_000;
+  private static final Set<String> WRITES =
+      Set.of(ChangeSummary.BATCHES, ChangeSummary.REPLACE, ChangeSummary.DETAILS);
+
+  /// @param id tells tokens apart that have had the same name
+  record Sender(String name, long id) {
+    static final Sender FOUNDING = new Sender("(founding)", 0);
+    static final Sender CLUSTER = new Sender("(cluster)", 0);
+
+    /// Only a client's request has kinds.
+    static Sender of(ChangeRequest request, View view) {
+      return view.tokens().stream()
+          .filter(token -> token.sha256().equals(request.bearer()))
+          .map(token -> new Sender(token.name(), idOf(token.sha256())))
+          .findFirst()
+          .orElse(request.kinds() == null ? CLUSTER : FOUNDING);
+    }
+
+    private static long idOf(String sha256) {
+      return Hashing.xxh3_64().hashCharsToLong(sha256);
+    }
+  }
+
+  /// @param batchEntry the number of its newest entry of batches, or 0
+  private record Writer(long lastMillis, long batchEntry) {}
+
+  private record Entry(
+      long wallMillis, Sender sender, long snapshot, long batches, ChangeSummary summary) {
+    byte[] toBytes() {
+      var out = new WireWriter(64);
+      out.writeLong(wallMillis);
+      out.writeLong(sender.id);
+      out.writeText(sender.name);
+      out.writeVarint(snapshot);
+      out.writeVarint(batches);
+      out.writeText(summary.action());
+      List<String> prefixes = requireNonNullElse(summary.prefixes(), List.of());
+      out.writeVarint(prefixes.size());
+      prefixes.forEach(out::writeText);
+      out.writeVarint(requireNonNullElse(summary.segments(), -1L) + 1);
+      out.writeVarint(requireNonNullElse(summary.pairs(), -1L) + 1);
+      out.writeText(requireNonNullElse(summary.detail(), ""));
+      return out.toBytes();
+    }
+
+    static Entry of(byte[] bytes) {
+      var in = new WireReader(bytes);
+      long wallMillis = in.readLong();
+      long id = in.readLong();
+      var sender = new Sender(in.readText(), id);
+      long snapshot = in.readVarint();
+      long batches = in.readVarint();
+      String action = in.readText();
+      var prefixes = new ArrayList<String>();
+      for (long left = in.readVarint(); left > 0; left--) {
+        prefixes.add(in.readText());
+      }
+      long segments = in.readVarint() - 1;
+      long pairs = in.readVarint() - 1;
+      String detail = in.readText();
+      var summary =
+          new ChangeSummary(
+              action,
+              prefixes.isEmpty() ? null : prefixes,
+              segments < 0 ? null : segments,
+              pairs < 0 ? null : pairs,
+              detail.isEmpty() ? null : detail);
+      return new Entry(wallMillis, sender, snapshot, batches, summary);
+    }
+
+    /// With an earlier entry of batches added in.
+    Entry after(Entry earlier) {
+      List<String> prefixes =
+          new PrefixCover()
+              .addAll(requireNonNullElse(earlier.summary.prefixes(), List.of()))
+              .addAll(requireNonNullElse(summary.prefixes(), List.of()))
+              .toList();
+      long pairs =
+          requireNonNullElse(earlier.summary.pairs(), 0L) + requireNonNullElse(summary.pairs(), 0L);
+      var sum = new ChangeSummary(ChangeSummary.BATCHES, prefixes, null, pairs, null);
+      return new Entry(wallMillis, sender, snapshot, earlier.batches + batches, sum);
+    }
+
+    boolean mayTouch(String prefix) {
+      return prefix.isEmpty()
+          || requireNonNullElse(summary.prefixes(), List.<String>of()).stream()
+              .anyMatch(own -> own.startsWith(prefix) || prefix.startsWith(own));
+    }
+
+    HistoryPage.Entry published() {
+      return new HistoryPage.Entry(
+          Instant.ofEpochMilli(wallMillis),
+          sender.name,
+          summary.action(),
+          snapshot,
+          summary.prefixes(),
+          summary.segments(),
+          summary.pairs(),
+          batches == 0 ? null : batches,
+          summary.detail());
+    }
+  }
+
+  /// As bytes, which take a third of the heap, and which a checkpoint only copies.
+  private final TreeMap<Long, byte[]> entries = new TreeMap<>();
+
+  private final TreeMap<String, Writer> writers = new TreeMap<>();
+  private final SnapshotTimes times;
+  private long wallMillis;
+  private long lastBackupMillis;
+
+  ChangeHistory() {
+    this(new SnapshotTimes());
+  }
+
+  private ChangeHistory(SnapshotTimes times) {
+    this.times = times;
+  }
+
+  SnapshotTimes times() {
+    return times;
+  }
+
+  /// Gives later changes this time. The first call also dates those that came with the upgrade.
+  void stamp(long now) {
+    if (wallMillis == 0) {
+      entries.replaceAll(
+          (_, bytes) -> {
+            Entry old = Entry.of(bytes);
+            return new Entry(now, old.sender, old.snapshot, old.batches, old.summary).toBytes();
+          });
+      writers.replaceAll((_, writer) -> new Writer(now, writer.batchEntry));
+    }
+    wallMillis = now;
+  }
+
+  void noteNewest(long snapshot, long horizon) {
+    if (wallMillis > 0) {
+      times.add(wallMillis, snapshot, horizon);
+    }
+  }
+
+  void noteBackup() {
+    lastBackupMillis = wallMillis;
+  }
+
+  void add(Sender sender, ChangeSummary summary, long snapshot) {
+    long number = entries.isEmpty() ? 1 : entries.lastKey() + 1;
+    boolean isBatch = summary.action().equals(ChangeSummary.BATCHES);
+    var entry = new Entry(wallMillis, sender, snapshot, isBatch ? 1 : 0, summary);
+    long open = writers.getOrDefault(sender.name, new Writer(0, 0)).batchEntry;
+    if (isBatch && entries.containsKey(open)) {
+      Entry earlier = Entry.of(requireNonNull(entries.get(open)));
+      if (earlier.sender.equals(sender)
+          && earlier.wallMillis / MINUTE_MILLIS == wallMillis / MINUTE_MILLIS) {
+        entries.remove(open);
+        entry = entry.after(earlier);
+      }
+    }
+    entries.put(number, entry.toBytes());
+    if (entries.size() > MOST_ENTRIES) {
+      entries.pollFirstEntry();
+    }
+    if (WRITES.contains(summary.action())) {
+      writers.put(sender.name, new Writer(wallMillis, isBatch ? number : open));
+    }
+  }
+
+  /// For a token that has been revoked.
+  void forgetWriter(String name) {
+    writers.remove(name);
+  }
+
+  HistoryPage page(Command.ReadHistory asked) {
+    Long only = asked.bearer() == null ? null : Sender.idOf(asked.bearer());
+    var found = new ArrayList<HistoryPage.Entry>();
+    long last = 0;
+    for (var each : entries.headMap(asked.before(), false).descendingMap().entrySet()) {
+      Entry entry = Entry.of(each.getValue());
+      if (entry.wallMillis >= asked.sinceMillis()
+          && (only == null || only == entry.sender.id)
+          && entry.mayTouch(asked.prefix())) {
+        if (found.size() >= asked.limit()) {
+          return new HistoryPage(found, Long.toString(last));
+        }
+        found.add(entry.published());
+        last = each.getKey();
+      }
+    }
+    return new HistoryPage(found, null);
+  }
+
+  Activity activity() {
+    var lastWrites = new TreeMap<String, Long>();
+    writers.forEach((name, writer) -> lastWrites.put(name, writer.lastMillis));
+    return new Activity(lastWrites, lastBackupMillis);
+  }
+
+  /// Returns what writes the history as it is now, whatever changes meanwhile.
+  Consumer<WireWriter> capture() {
+    long now = wallMillis;
+    long backup = lastBackupMillis;
+    Map<Long, byte[]> kept = new TreeMap<>(entries);
+    Map<String, Writer> known = new TreeMap<>(writers);
+    return times
+        .capture()
+        .andThen(
+            out -> {
+              out.writeLong(now);
+              out.writeLong(backup);
+              out.writeVarint(kept.size());
+              kept.forEach(
+                  (number, bytes) -> {
+                    out.writeVarint(number);
+                    out.writeBytes(bytes);
+                  });
+              out.writeVarint(known.size());
+              known.forEach(
+                  (name, writer) -> {
+                    out.writeText(name);
+                    out.writeLong(writer.lastMillis);
+                    out.writeVarint(writer.batchEntry);
+                  });
+            });
+  }
+
+  static ChangeHistory read(WireReader in) {
+    var history = new ChangeHistory(SnapshotTimes.read(in));
+    history.wallMillis = in.readLong();
+    history.lastBackupMillis = in.readLong();
+    for (long left = in.readVarint(); left > 0; left--) {
+      history.entries.put(in.readVarint(), in.readBytes());
+    }
+    for (long left = in.readVarint(); left > 0; left--) {
+      history.writers.put(in.readText(), new Writer(in.readLong(), in.readVarint()));
+    }
+    return history;
+  }
+}

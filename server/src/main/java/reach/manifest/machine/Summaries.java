@@ -1,0 +1,72 @@
+package reach.manifest.machine;
+
+import java.util.List;
+import java.util.Optional;
+import reach.api.ExpiryRule;
+import reach.manifest.ChangeRequest;
+import reach.manifest.ChangeSummary;
+import reach.manifest.Command;
+import reach.manifest.Expiry;
+
+/// Words the changes that their senders do not sum up themselves.
+final class Summaries {
+  private static final String SETTINGS = "settings";
+
+  private Summaries() {}
+
+  /// Empty for a step that changes nothing which a client can see.
+  static Optional<ChangeSummary> of(ChangeRequest request) {
+    if (request.summary() != null) {
+      return Optional.of(request.summary());
+    }
+    return Optional.ofNullable(
+        switch (request.effect()) {
+          case null -> new ChangeSummary(ChangeSummary.BATCHES, null);
+          case ChangeRequest.OpenLoad _, ChangeRequest.Stage _, ChangeRequest.Restored _ -> null;
+          case ChangeRequest.CloseLoad closing ->
+              closing.fate() == ChangeRequest.Fate.COMMITTED
+                  ? new ChangeSummary(ChangeSummary.REPLACE, null)
+                  : null;
+          case ChangeRequest.Erase _ -> new ChangeSummary("erase", null);
+          case ChangeRequest.Describe _ -> new ChangeSummary(ChangeSummary.DETAILS, null);
+          case ChangeRequest.SetRule(ExpiryRule(String prefix, int days)) ->
+              new ChangeSummary(
+                  SETTINGS,
+                  List.of(prefix),
+                  null,
+                  null,
+                  days == 0 ? "ended a rule of expiry" : "expiry in days: " + days);
+          case ChangeRequest.Swept swept ->
+              swept.next() == Expiry.Sweep.END
+                  ? new ChangeSummary("expire", List.of(swept.sweep().prefix()), null, null, null)
+                  : null;
+          case ChangeRequest.SetPinPeriod(int seconds) ->
+              new ChangeSummary(SETTINGS, "pin period in seconds: " + seconds);
+        });
+  }
+
+  static ChangeSummary ofSetting(Command command) {
+    return switch (command) {
+      case Command.AddToken add ->
+          new ChangeSummary(
+              "tokens", "issued %s (%s)".formatted(add.token().name(), add.token().role().label()));
+      case Command.RevokeToken revoke ->
+          new ChangeSummary("tokens", "revoked " + revoke.token().name());
+      case Command.ChangeVoters(_, var add, var remove) ->
+          new ChangeSummary(
+              "voters",
+              ((add == null ? "" : "add " + add) + (remove == null ? "" : " remove " + remove))
+                  .strip());
+      case Command.SetDraining(_, String node, boolean draining) ->
+          new ChangeSummary("nodes", (draining ? "drain " : "undrain ") + node);
+      case Command.Forget forget -> new ChangeSummary("nodes", "forget " + forget.node());
+      case Command.ActivateSpec spec -> new ChangeSummary(SETTINGS, "sketch spec " + spec.number());
+      case Command.RaiseLevel raise -> new ChangeSummary(SETTINGS, "format level " + raise.level());
+      case Command.SetDigestCase set ->
+          new ChangeSummary(SETTINGS, "case of digests of length " + set.setting().length());
+      case Command.SetDigestForm set ->
+          new ChangeSummary(SETTINGS, "form of digests of length " + set.length());
+      default -> new ChangeSummary(SETTINGS, null);
+    };
+  }
+}

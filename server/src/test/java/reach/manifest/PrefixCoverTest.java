@@ -1,0 +1,44 @@
+package reach.manifest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PrefixCoverTest {
+  @Test
+  void fewIdsStandForThemselvesAndManyForTheirProviders() {
+    assertThat(cover(List.of("b/1", "a/1", "a/12", "a/"))).containsExactly("a/", "b/1");
+    assertThat(cover(IntStream.range(0, 40).mapToObj(n -> (n % 2 == 0 ? "a/" : "b/") + n).toList()))
+        .containsExactly("a/", "b/");
+  }
+
+  @Test
+  void aFewShortPrefixesCoverAnyIds() {
+    var random = new Random(1);
+    List<String> letters = List.of("a", "b", "/", "é", "è", "😀", "😁", "x".repeat(20));
+    for (int round = 0; round < 2_000; round++) {
+      var ids = new ArrayList<String>();
+      String start = letters.get(random.nextInt(letters.size()));
+      for (int count = 1 + random.nextInt(40); count > 0; count--) {
+        var id = new StringBuilder(start);
+        random
+            .ints(random.nextInt(10), 0, letters.size())
+            .forEach(at -> id.append(letters.get(at)));
+        ids.add(id.toString());
+      }
+      List<String> prefixes = cover(ids);
+      assertThat(prefixes).hasSizeBetween(1, 8).allMatch(prefix -> prefix.startsWith(start));
+      assertThat(String.join("", prefixes).getBytes(UTF_8)).hasSizeLessThanOrEqualTo(256);
+      assertThat(ids).allMatch(id -> prefixes.stream().anyMatch(id::startsWith));
+    }
+  }
+
+  private static List<String> cover(List<String> ids) {
+    return new PrefixCover().addAll(ids).toList();
+  }
+}
