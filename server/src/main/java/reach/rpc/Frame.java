@@ -1,4 +1,5 @@
 package reach.rpc;
+import io.netty.handler.codec.ByteToMessageDecoder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
@@ -74,7 +75,11 @@ record Frame(
   /// Cuts a stream into frames, without their length.
   static ChannelHandler splitter() {
     int longest = HEADER_BYTES + MAX_LABEL_BYTES + MAX_CALLER_BYTES + CHUNK_BYTES;
-    return new LengthFieldBasedFrameDecoder(ByteOrder.LITTLE_ENDIAN, longest, 0, 4, 0, 4, true);
+    var splitter =
+        new LengthFieldBasedFrameDecoder(ByteOrder.LITTLE_ENDIAN, longest, 0, 4, 0, 4, true);
+    // A frame spans several TLS records, and joining them would copy most of it twice.
+    splitter.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
+    return splitter;
   }
 
   /// Reads the header, and leaves `in` at the piece of the message.
