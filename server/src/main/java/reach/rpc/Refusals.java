@@ -34,13 +34,10 @@ public final class Refusals {
   /// Waits a while for a call, and says whether it has ended, well or badly.
   public static boolean endsWithin(CompletableFuture<?> call, Duration timeout) {
     try {
-      call.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (ExecutionException | TimeoutException _) {
-      // The call itself tells which.
-    } catch (InterruptedException _) {
+      return Timers.await(call, timeout);
+    } catch (Refusal _) {
       throw interrupted(call);
     }
-    return call.isDone();
   }
 
   private static Refusal interrupted(CompletableFuture<?> call) {

@@ -1,4 +1,8 @@
 package reach.rpc;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.time.Duration;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -27,6 +31,40 @@ public final class Timers {
 
   public static Future<?> after(long nanos, Runnable task) {
     return THREAD.schedule(() -> logFailure(task), nanos, TimeUnit.NANOSECONDS);
+  }
+
+  /// Blocks until the future is done or the timeout has passed, and says whether it is done. It
+  /// refuses if the thread is interrupted.
+  public static boolean await(CompletableFuture<?> future, Duration timeout) {
+    if (future.isDone()) {
+      return true;
+    }
+    try {
+      if (Thread.currentThread().isVirtual() && timeout.isPositive()) {
+        awaitOnOwnTimer(future, timeout);
+      } else {
+        future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      }
+    } catch (ExecutionException | CancellationException | TimeoutException _) {
+      // The future itself tells which.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new Refusal(Reason.UNAVAILABLE, "interrupted");
+    }
+    return future.isDone();
+  }
+
+  /// A virtual thread's timed wait would wake the JDK's timer thread twice, to begin and to cancel.
+  private static void awaitOnOwnTimer(CompletableFuture<?> future, Duration timeout)
+      throws ExecutionException, InterruptedException {
+    var late = new CompletableFuture<Void>();
+    Future<?> timer = after(timeout.toNanos(), () -> late.complete(null));
+    try {
+      CompletableFuture.anyOf(future, late).get();
+    } finally {
+      timer.cancel(false);
+      late.complete(null);
+    }
   }
 
   /// Refuses a call as `UNAVAILABLE` if it is still open at the deadline.

@@ -43,35 +43,7 @@ public final class SystemScheduler implements Scheduler {
 
   @Override
   public boolean await(CompletableFuture<?> future, Duration timeout) {
-    if (future.isDone() || !timeout.isPositive()) {
-      return future.isDone();
-    }
-    try {
-      if (Thread.currentThread().isVirtual()) {
-        awaitOnOwnTimer(future, timeout);
-      } else {
-        future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-      }
-    } catch (ExecutionException | CancellationException | TimeoutException _) {
-      // The future itself tells which.
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new Refusal(Reason.UNAVAILABLE, "interrupted");
-    }
-    return future.isDone();
-  }
-
-  /// A virtual thread's timed wait would wake the JDK's timer thread twice, to begin and to cancel.
-  private void awaitOnOwnTimer(CompletableFuture<?> future, Duration timeout)
-      throws ExecutionException, InterruptedException {
-    var late = new CompletableFuture<Void>();
-    Timer timer = schedule(timeout, () -> late.complete(null));
-    try {
-      CompletableFuture.anyOf(future, late).get();
-    } finally {
-      timer.cancel();
-      late.complete(null);
-    }
+    return Timers.await(future, timeout);
   }
 
   /// A gateway brings a request's deadline forward in an overload, so a wait looks at it again.

@@ -49,7 +49,7 @@ public final class Routes {
   private final Hedger hedger;
   private final Section all;
   private final List<Section> sections;
-  private final Affinity affinity = new Affinity();
+  private final Affinity affinity;
 
   private final LoadingCache<String, HubTable> hubs;
 
@@ -60,6 +60,7 @@ public final class Routes {
     transport = hedger.transport();
     this.self = self;
     this.hedger = hedger;
+    affinity = new Affinity(hedger.scheduler().clock());
     all = new Section(0, sharding.groups());
     sections = all.split(rootOf(all.size()));
     hubs =

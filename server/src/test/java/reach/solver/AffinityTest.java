@@ -9,7 +9,8 @@ import reach.question.Request;
 import reach.question.Segments;
 
 class AffinityTest {
-  private final Affinity affinity = new Affinity();
+  private long nanos;
+  private final Affinity affinity = new Affinity(() -> nanos);
 
   @Test
   void anOldPinsSumsAndRoundsKeepToOneReplicaWhileRecentRoundsGoToAny() {
@@ -17,6 +18,18 @@ class AffinityTest {
 
     assertThat(of(500)).isEqualTo(sums).isNotZero();
     assertThat(of(1_001 - Affinity.OLD_SNAPSHOTS)).isZero();
+  }
+
+  @Test
+  void aRunningPlanIsNotOldHoweverFastSnapshotsCome() {
+    assertThat(of(1_000)).isZero();
+    assertThat(of(1_500)).isZero();
+    assertThat(of(1_000)).isZero();
+    for (int period = 1; period <= 2; period++) {
+      nanos += Affinity.OLD_AGE.toNanos();
+      assertThat(of(1_500 + period)).isZero();
+    }
+    assertThat(of(1_000)).isNotZero();
   }
 
   private long of(long snapshot, Question... questions) {

@@ -56,8 +56,18 @@ public final class SizeTable {
   /// Fills an array with the sizes in a [used][#nextUsedPage] page.
   void copyPage(int number, int[] out) {
     char[] page = pages[number];
-    for (int place = 0; place < PAGE; place++) {
-      out[place] = sizeIn(number, page[cellOf(page, place)]);
+    if (page.length == PAGE) {
+      for (int place = 0; place < PAGE; place++) {
+        out[place] = sizeIn(number, page[place]);
+      }
+      return;
+    }
+    Arrays.fill(out, 0, PAGE, 0);
+    for (int at = 0; at < page.length; at += 2) {
+      int key = page[at];
+      if (key != 0) {
+        out[key - 1] = sizeIn(number, page[at + 1]);
+      }
     }
   }
 
