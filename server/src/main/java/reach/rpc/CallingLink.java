@@ -17,7 +17,7 @@ import reach.rpc.Frame.Kind;
 
 /// The end of a connection that sends requests. Calls made while it connects wait in its outbox.
 final class CallingLink extends Link {
-  private record Call(CompletableFuture<byte[]> reply, Transfer transfer) {}
+  private record Call(CompletableFuture<Message> reply, Transfer transfer, boolean hasTrailer) {}
 
   private final Address peer;
   private final Map<Long, Call> calls = new HashMap<>();
@@ -40,7 +40,7 @@ final class CallingLink extends Link {
       @Nullable Incarnation caller,
       byte[] request,
       Deadline deadline,
-      CompletableFuture<byte[]> reply) {
+      CompletableFuture<Message> reply) {
     if (!execute(() -> start(method, caller, request, deadline, reply))) {
       reply.completeExceptionally(unreachable("this node is stopping"));
     }
@@ -51,7 +51,7 @@ final class CallingLink extends Link {
       @Nullable Incarnation caller,
       byte[] request,
       Deadline deadline,
-      CompletableFuture<byte[]> reply) {
+      CompletableFuture<Message> reply) {
     String cause = closedBecause;
     long call = ++lastCall;
     int timeoutMs = Math.clamp(deadline.remaining().toMillis() + 1, 0, Integer.MAX_VALUE);
@@ -61,10 +61,11 @@ final class CallingLink extends Link {
       reply.completeExceptionally(
           new Refusal(Reason.OVERLOADED, calls.size() + " calls are waiting for " + peer));
     } else if (!send(
-        new Frame(Kind.REQUEST, call, request.length, timeoutMs, method, caller), request)) {
+        new Frame(Kind.REQUEST, call, request.length, timeoutMs, method, caller),
+        Message.of(request))) {
       reply.completeExceptionally(noRoom(request.length));
     } else {
-      calls.put(call, new Call(reply, Transfer.of(deadline)));
+      calls.put(call, new Call(reply, Transfer.of(deadline), caller != null));
       Timers.whenDone(
           reply,
           (_, failure) -> {
@@ -85,10 +86,16 @@ final class CallingLink extends Link {
   }
 
   @Override
-  void onMessage(Frame first, byte[] message) {
-    shared.incoming().giveBack(message.length);
+  boolean hasTrailer(Frame first) {
+    Call call = calls.get(first.call());
+    return first.kind() == Kind.REPLY && call != null && call.hasTrailer;
+  }
+
+  @Override
+  void onMessage(Frame first, Message message) {
+    shared.incoming().giveBack(message.length());
     require(first.kind() != Kind.REQUEST, "a request came from the serving end");
-    Refusal refusal = first.kind() == Kind.REFUSAL ? Refusals.decode(message) : null;
+    Refusal refusal = first.kind() == Kind.REFUSAL ? Refusals.decode(message.body()) : null;
     Call call = calls.remove(first.call());
     if (call != null && refusal != null) {
       call.reply.completeExceptionally(refusal);

@@ -1,5 +1,4 @@
 package reach.rpc;
-import io.netty.handler.codec.ByteToMessageDecoder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
@@ -7,6 +6,7 @@ import static reach.base.Checks.require;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +111,7 @@ record Frame(
   }
 
   @SuppressWarnings("EnumOrdinal")
-  ByteBuf write(ByteBufAllocator allocator, byte[] message, int offset, int length) {
+  ByteBuf write(ByteBufAllocator allocator, Message message, int offset, int length) {
     byte[] text = label.getBytes(UTF_8);
     byte[] history = caller == null ? new byte[0] : caller.history().getBytes(UTF_8);
     require(
@@ -135,6 +135,7 @@ record Frame(
         out.writeLongLE(caller.era());
       }
     }
-    return out.writeBytes(message, offset, length);
+    message.writeTo(out, offset, length);
+    return out;
   }
 }

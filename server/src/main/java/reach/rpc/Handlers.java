@@ -23,15 +23,20 @@ final class Handlers {
   static final int MAX_RUNNING = 16_384;
   private static final Logger LOG = LoggerFactory.getLogger(Handlers.class);
 
+  private interface Answerer {
+    Message answer(byte[] request, Deadline deadline) throws Exception;
+  }
+
   private record Service<H>(Transport.Dispatcher dispatcher, H handler) {}
 
-  private final Map<String, Service<Transport.Handler>> methods = new ConcurrentHashMap<>();
+  private final Map<String, Service<Answerer>> methods = new ConcurrentHashMap<>();
   private final Map<String, Service<IncarnationHandler>> incarnationMethods =
       new ConcurrentHashMap<>();
   private final Semaphore running = new Semaphore(MAX_RUNNING);
 
   void serve(String method, Transport.Dispatcher dispatcher, Transport.Handler handler) {
-    register(methods, method, new Service<>(dispatcher, handler));
+    Answerer answerer = (request, deadline) -> Message.of(handler.handle(request, deadline));
+    register(methods, method, new Service<>(dispatcher, answerer));
   }
 
   void serve(String method, Transport.Dispatcher dispatcher, IncarnationHandler handler) {
@@ -42,7 +47,7 @@ final class Handlers {
     invariant(services.putIfAbsent(method, service) == null, method + " already has a handler");
   }
 
-  private @Nullable Service<Transport.Handler> find(String method, @Nullable Incarnation caller) {
+  private @Nullable Service<Answerer> find(String method, @Nullable Incarnation caller) {
     if (caller == null) {
       return methods.get(method);
     }
@@ -57,16 +62,16 @@ final class Handlers {
   /// Starts a handler. Ending the returned future early makes the handler's deadline pass.
   ///
   /// @param finished runs once the request is no longer in use
-  CompletableFuture<byte[]> run(
+  CompletableFuture<Message> run(
       String method,
       @Nullable Incarnation caller,
       byte[] request,
       Duration timeout,
       Runnable finished) {
-    CompletableFuture<byte[]> reply = new CompletableFuture<>();
-    Service<Transport.Handler> service = find(method, caller);
+    CompletableFuture<Message> reply = new CompletableFuture<>();
+    Service<Answerer> service = find(method, caller);
     if (method.equals(Transport.PING)) {
-      reply.complete(new byte[0]);
+      reply.complete(Message.EMPTY);
     } else if (service == null) {
       reply.completeExceptionally(
           new Refusal(Reason.UNAVAILABLE, "the node does not serve " + method + " yet"));
@@ -94,10 +99,10 @@ final class Handlers {
   /// A call that ends before its turn is released at once, and its handler is skipped.
   private static void dispatch(
       String method,
-      Service<Transport.Handler> service,
+      Service<Answerer> service,
       byte[] request,
       Deadline deadline,
-      CompletableFuture<byte[]> reply,
+      CompletableFuture<Message> reply,
       Runnable release) {
     var taken = new AtomicBoolean();
     Timers.whenDone(
@@ -135,16 +140,16 @@ final class Handlers {
 
   private static void answer(
       String method,
-      Transport.Handler handler,
+      Answerer handler,
       byte[] request,
       Deadline deadline,
-      CompletableFuture<byte[]> reply) {
+      CompletableFuture<Message> reply) {
     try {
-      byte[] bytes = handler.handle(request, deadline);
-      if (bytes.length > Transport.MAX_MESSAGE_BYTES) {
-        throw Refusals.tooLarge("the reply to " + method, bytes.length);
+      Message message = handler.answer(request, deadline);
+      if (message.length() > Transport.MAX_MESSAGE_BYTES) {
+        throw Refusals.tooLarge("the reply to " + method, message.length());
       }
-      reply.complete(bytes);
+      reply.complete(message);
     } catch (Exception e) {
       refuse(method, e, reply);
     } catch (Error e) {
@@ -153,7 +158,7 @@ final class Handlers {
     }
   }
 
-  private static void refuse(String method, Throwable failure, CompletableFuture<byte[]> reply) {
+  private static void refuse(String method, Throwable failure, CompletableFuture<Message> reply) {
     Refusal refusal = Refusals.of(failure);
     if (refusal != failure && refusal != failure.getCause()) {
       LOG.warn("{} failed", method, failure);
@@ -163,7 +168,7 @@ final class Handlers {
 
   /// Jumps past the deadline once the caller has given up, so that a handler which checks its
   /// deadline drops work that nobody waits for.
-  private record CallClock(CompletableFuture<byte[]> reply, Duration timeout) implements Clock {
+  private record CallClock(CompletableFuture<Message> reply, Duration timeout) implements Clock {
     @Override
     public long nanos() {
       return SYSTEM.nanos() + (reply.isCompletedExceptionally() ? timeout.toNanos() : 0);

@@ -10,7 +10,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
-import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.HashMap;
@@ -36,7 +35,20 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   /// What all the links of one node share.
   record Shared(String clusterId, Budget incoming, Budget outgoing, long tickMillis) {}
 
-  private record Partial(Frame first, ByteBuffer bytes) {}
+  private static final class Partial {
+    final Frame first;
+    final Message message;
+    int received;
+
+    Partial(Frame first, Message message) {
+      this.first = first;
+      this.message = message;
+    }
+
+    int left() {
+      return message.length() - received;
+    }
+  }
 
   final EventLoop loop;
   final Shared shared;
@@ -59,7 +71,12 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   /// Takes a whole message, and later gives its bytes back to the incoming budget.
-  abstract void onMessage(Frame first, byte[] message);
+  abstract void onMessage(Frame first, Message message);
+
+  /// Whether the message that begins with this frame should end in a trailer.
+  boolean hasTrailer(Frame first) {
+    return false;
+  }
 
   /// A message was dropped because the node has no room for it.
   abstract void onNoRoom(long call, Refusal refusal);
@@ -89,7 +106,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  final boolean send(Frame first, byte[] message) {
+  final boolean send(Frame first, Message message) {
     if (closed || !outbox.offer(first, message)) {
       return false;
     }
@@ -102,7 +119,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   final boolean forget(long call) {
     Partial partial = arriving.remove(call);
     if (partial != null) {
-      shared.incoming().giveBack(partial.first().messageBytes());
+      shared.incoming().giveBack(partial.message.length());
     }
     return outbox.withdraw(call);
   }
@@ -110,7 +127,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   /// Sends a frame with no message. It is dropped if the peer has long stopped reading.
   final void signal(Frame frame) {
     if (channel != null && channel.bytesBeforeWritable() < 16 * Frame.CHUNK_BYTES) {
-      channel.write(frame.write(channel.alloc(), new byte[0], 0, 0), channel.voidPromise());
+      channel.write(frame.write(channel.alloc(), Message.EMPTY, 0, 0), channel.voidPromise());
       flushSoon();
     }
   }
@@ -121,7 +138,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
     }
     closed = true;
     outbox.clear();
-    arriving.values().forEach(partial -> shared.incoming().giveBack(partial.bytes().capacity()));
+    arriving.values().forEach(partial -> shared.incoming().giveBack(partial.message.length()));
     arriving.clear();
     if (ticker != null) {
       ticker.cancel(false);
@@ -144,7 +161,8 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
     ticker = loop.scheduleWithFixedDelay(this::tick, tick, tick, TimeUnit.MILLISECONDS);
     byte[] name = ownName().getBytes(UTF_8);
     var hello = Greeting.own().toFrame(shared.clusterId());
-    context.write(hello.write(context.alloc(), name, 0, name.length), context.voidPromise());
+    context.write(
+        hello.write(context.alloc(), Message.of(name), 0, name.length), context.voidPromise());
     flushSoon();
   }
 
@@ -236,28 +254,28 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
       onNoRoom(first.call(), noRoom(first.messageBytes()));
       return;
     }
-    arriving.put(first.call(), new Partial(first, ByteBuffer.allocate(first.messageBytes())));
+    int trailer = hasTrailer(first) ? Math.min(Message.TRAILER_BYTES, first.messageBytes()) : 0;
+    var message = new Message(new byte[first.messageBytes() - trailer], new byte[trailer]);
+    arriving.put(first.call(), new Partial(first, message));
     extend(first.call(), in);
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // It was allocated on the heap, in begin.
   private void extend(long call, ByteBuf in) {
     Partial partial = arriving.get(call);
     if (partial == null) {
       return; // The rest of a message that was refused or cancelled.
     }
-    ByteBuffer bytes = partial.bytes();
     int length = in.readableBytes();
-    require(length <= bytes.remaining(), "a message is longer than it declared");
-    in.readBytes(bytes.array(), bytes.position(), length);
-    bytes.position(bytes.position() + length);
-    if (length < bytes.capacity()) {
+    require(length <= partial.left(), "a message is longer than it declared");
+    partial.message.readFrom(in, partial.received);
+    partial.received += length;
+    if (length < partial.message.length()) {
       // Long messages take turns, so a piece of one brings the others nearer too.
-      arriving.forEach((each, its) -> onMoved(each, its.bytes().remaining()));
+      arriving.forEach((each, its) -> onMoved(each, its.left()));
     }
-    if (!bytes.hasRemaining()) {
+    if (partial.left() == 0) {
       arriving.remove(call);
-      onMessage(partial.first(), bytes.array());
+      onMessage(partial.first, partial.message);
     }
   }
 

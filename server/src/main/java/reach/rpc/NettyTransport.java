@@ -131,12 +131,12 @@ public final class NettyTransport implements IncarnationTransport, AutoCloseable
   }
 
   @Override
-  public CompletableFuture<byte[]> call(
+  public CompletableFuture<Message> call(
       Address to, String method, @Nullable Incarnation caller, byte[] request, Deadline deadline) {
     if (request.length > MAX_MESSAGE_BYTES) {
       return CompletableFuture.failedFuture(Refusals.tooLarge(method, request.length));
     }
-    CompletableFuture<byte[]> reply;
+    CompletableFuture<Message> reply;
     if (to.equals(self)) {
       reply = handlers.run(method, caller, request, deadline.remaining(), () -> {});
     } else {

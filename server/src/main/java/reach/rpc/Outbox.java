@@ -14,26 +14,24 @@ final class Outbox {
     void moved(long call, int leftBytes);
   }
 
-  private static final byte[] NOTHING = {};
-
   private final Budget budget;
   private final Listener listener;
   private final Window window = new Window(System.nanoTime());
-  private final ArrayDeque<Message> small = new ArrayDeque<>();
-  private final ArrayDeque<Message> bulk = new ArrayDeque<>();
+  private final ArrayDeque<Queued> small = new ArrayDeque<>();
+  private final ArrayDeque<Queued> bulk = new ArrayDeque<>();
 
-  private static final class Message {
+  private static final class Queued {
     final Frame first;
-    final byte[] bytes;
+    final Message bytes;
     int sent;
 
-    Message(Frame first, byte[] bytes) {
+    Queued(Frame first, Message bytes) {
       this.first = first;
       this.bytes = bytes;
     }
 
     int left() {
-      return bytes.length - sent;
+      return bytes.length() - sent;
     }
   }
 
@@ -43,22 +41,22 @@ final class Outbox {
   }
 
   /// Queues a message, unless the node already holds too many bytes.
-  boolean offer(Frame first, byte[] bytes) {
-    if (!budget.take(bytes.length)) {
+  boolean offer(Frame first, Message bytes) {
+    if (!budget.take(bytes.length())) {
       return false;
     }
-    (bytes.length <= window.pieceBytes() ? small : bulk).add(new Message(first, bytes));
+    (bytes.length() <= window.pieceBytes() ? small : bulk).add(new Queued(first, bytes));
     return true;
   }
 
   /// Drops what is left of a call's message, and says whether none of it had been sent.
   boolean withdraw(long call) {
-    for (ArrayDeque<Message> queue : List.of(small, bulk)) {
-      for (Iterator<Message> messages = queue.iterator(); messages.hasNext(); ) {
-        Message message = messages.next();
+    for (ArrayDeque<Queued> queue : List.of(small, bulk)) {
+      for (Iterator<Queued> messages = queue.iterator(); messages.hasNext(); ) {
+        Queued message = messages.next();
         if (message.first.call() == call) {
           messages.remove();
-          budget.giveBack(message.bytes.length);
+          budget.giveBack(message.bytes.length());
           return message.sent == 0;
         }
       }
@@ -73,11 +71,11 @@ final class Outbox {
     while (channel.isWritable()) {
       // The first probe goes ahead of any long message, and so measures the empty link.
       if (window.isProbeDue() || (!bulk.isEmpty() && !window.wasProbed())) {
-        write(channel, probe(now), NOTHING, 0, 0);
+        write(channel, probe(now), Message.EMPTY, 0, 0);
       } else if (!small.isEmpty()) {
         writePiece(channel, small.remove(), Frame.CHUNK_BYTES);
       } else if (!bulk.isEmpty() && window.isOpen()) {
-        Message message = bulk.remove();
+        Queued message = bulk.remove();
         writePiece(channel, message, window.pieceBytes());
         listener.moved(message.first.call(), message.left());
       } else {
@@ -86,7 +84,7 @@ final class Outbox {
     }
   }
 
-  private void writePiece(Channel channel, Message message, int mostBytes) {
+  private void writePiece(Channel channel, Queued message, int mostBytes) {
     int offset = message.sent;
     int length = Math.min(mostBytes, message.left());
     message.sent += length;
@@ -94,14 +92,14 @@ final class Outbox {
     if (message.left() > 0) {
       bulk.add(message);
     } else {
-      budget.giveBack(message.bytes.length);
+      budget.giveBack(message.bytes.length());
     }
     Frame frame = offset == 0 ? message.first : Frame.signal(Frame.Kind.MORE, message.first.call());
     write(channel, frame, message.bytes, offset, length);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches the pipeline's handler.
-  private static void write(Channel channel, Frame frame, byte[] bytes, int offset, int length) {
+  private static void write(Channel channel, Frame frame, Message bytes, int offset, int length) {
     channel.write(frame.write(channel.alloc(), bytes, offset, length), channel.voidPromise());
   }
 
@@ -126,8 +124,8 @@ final class Outbox {
   }
 
   void clear() {
-    for (ArrayDeque<Message> queue : List.of(small, bulk)) {
-      queue.forEach(message -> budget.giveBack(message.bytes.length));
+    for (ArrayDeque<Queued> queue : List.of(small, bulk)) {
+      queue.forEach(message -> budget.giveBack(message.bytes.length()));
       queue.clear();
     }
   }

@@ -16,7 +16,7 @@ import reach.rpc.Frame.Kind;
 final class ServingLink extends Link {
   private final Handlers handlers;
   private final String ownName;
-  private final Map<Long, CompletableFuture<byte[]>> calls = new HashMap<>();
+  private final Map<Long, CompletableFuture<Message>> calls = new HashMap<>();
 
   ServingLink(EventLoop loop, Shared shared, Handlers handlers, String ownName) {
     super(loop, shared);
@@ -35,35 +35,36 @@ final class ServingLink extends Link {
   }
 
   @Override
-  void onMessage(Frame first, byte[] request) {
+  void onMessage(Frame first, Message message) {
+    byte[] request = message.body();
     int bytes = request.length;
     Runnable release = () -> shared.incoming().giveBack(bytes);
     if (first.kind() != Kind.REQUEST) {
       release.run();
     }
     require(first.kind() == Kind.REQUEST, "a reply came from the calling end");
-    CompletableFuture<byte[]> reply =
+    CompletableFuture<Message> reply =
         handlers.run(
             first.label(), first.caller(), request, Duration.ofMillis(first.timeoutMs()), release);
     calls.put(first.call(), reply);
     Timers.whenDone(reply, (result, failure) -> execute(() -> answer(first, result, failure)));
   }
 
-  private void answer(Frame request, byte[] reply, @Nullable Throwable failure) {
+  private void answer(Frame request, Message reply, @Nullable Throwable failure) {
     long call = request.call();
     if (calls.remove(call) == null) {
       return;
     }
     if (failure != null) {
       refuse(call, Refusals.of(failure));
-    } else if (!send(new Frame(Kind.REPLY, call, reply.length, 0, ""), reply)) {
-      refuse(call, noRoom(reply.length));
+    } else if (!send(new Frame(Kind.REPLY, call, reply.length(), 0, ""), reply)) {
+      refuse(call, noRoom(reply.length()));
     }
   }
 
   private void refuse(long call, Refusal refusal) {
-    byte[] message = Refusals.encode(refusal);
-    if (!send(new Frame(Kind.REFUSAL, call, message.length, 0, ""), message)) {
+    Message message = Message.of(Refusals.encode(refusal));
+    if (!send(new Frame(Kind.REFUSAL, call, message.length(), 0, ""), message)) {
       close("there is no room even for a refusal");
     }
   }
@@ -75,7 +76,7 @@ final class ServingLink extends Link {
 
   @Override
   void onCancel(long call) {
-    CompletableFuture<byte[]> reply = calls.remove(call);
+    CompletableFuture<Message> reply = calls.remove(call);
     if (reply != null) {
       reply.cancel(false);
     } else if (!forget(call)) {
@@ -86,7 +87,7 @@ final class ServingLink extends Link {
 
   @Override
   void onClosed(String cause) {
-    List<CompletableFuture<byte[]>> open = List.copyOf(calls.values());
+    List<CompletableFuture<Message>> open = List.copyOf(calls.values());
     calls.clear();
     open.forEach(reply -> reply.cancel(false));
   }

@@ -1,13 +1,13 @@
 package reach.rpc;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutionException;
-import java.time.Duration;
 
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +68,7 @@ public final class Timers {
   }
 
   /// Refuses a call as `UNAVAILABLE` if it is still open at the deadline.
-  static void expire(CompletableFuture<byte[]> call, Deadline deadline, Supplier<String> detail) {
+  static void expire(CompletableFuture<?> call, Deadline deadline, Supplier<String> detail) {
     Future<?> timer =
         after(
             deadline.remaining().toNanos(),
@@ -84,8 +84,7 @@ public final class Timers {
 
   /// Like [CompletableFuture#whenComplete], but a failure of the callback is logged, not lost.
   @SuppressWarnings("FutureReturnValueIgnored")
-  static void whenDone(
-      CompletableFuture<byte[]> call, BiConsumer<byte[], @Nullable Throwable> callback) {
+  static <T> void whenDone(CompletableFuture<T> call, BiConsumer<T, @Nullable Throwable> callback) {
     call.handle(
         (reply, failure) -> {
           logFailure(() -> callback.accept(reply, failure));

@@ -2,18 +2,12 @@ package reach.runtime;
 
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import reach.base.Clock;
 import reach.base.Deadline;
 import reach.base.Pools;
-import reach.base.Reason;
-import reach.base.Refusal;
 import reach.rpc.Timers;
 
 /// The real clock and real threads.

@@ -104,7 +104,7 @@ class LinkTest {
   }
 
   private static byte[] bytes(Frame frame, byte... piece) {
-    ByteBuf out = frame.write(UnpooledByteBufAllocator.DEFAULT, piece, 0, piece.length);
+    ByteBuf out = frame.write(UnpooledByteBufAllocator.DEFAULT, Message.of(piece), 0, piece.length);
     byte[] bytes = ByteBufUtil.getBytes(out);
     out.release();
     return bytes;

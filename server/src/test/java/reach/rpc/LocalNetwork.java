@@ -60,7 +60,7 @@ public final class LocalNetwork {
     delays.clear();
   }
 
-  private void send(Address from, Address to, CompletableFuture<byte[]> call, Runnable arrive) {
+  private void send(Address from, Address to, CompletableFuture<Message> call, Runnable arrive) {
     Duration delay = delays.get(from);
     if (delay == null) {
       deliver(from, to, call, arrive);
@@ -69,7 +69,7 @@ public final class LocalNetwork {
     }
   }
 
-  private void deliver(Address from, Address to, CompletableFuture<byte[]> call, Runnable arrive) {
+  private void deliver(Address from, Address to, CompletableFuture<Message> call, Runnable arrive) {
     if (call.isDone() || cuts.contains(List.of(from, to))) {
       return;
     }
@@ -89,13 +89,13 @@ public final class LocalNetwork {
     }
 
     @Override
-    public CompletableFuture<byte[]> call(
+    public CompletableFuture<Message> call(
         Address to,
         String method,
         @Nullable Incarnation caller,
         byte[] request,
         Deadline deadline) {
-      CompletableFuture<byte[]> call = new CompletableFuture<>();
+      CompletableFuture<Message> call = new CompletableFuture<>();
       Timers.expire(call, deadline, () -> "timed out waiting for " + method + " from " + to);
       send(self, to, call, () -> arrive(to, method, caller, request, deadline, call));
       return call;
@@ -117,7 +117,7 @@ public final class LocalNetwork {
         @Nullable Incarnation caller,
         byte[] request,
         Deadline deadline,
-        CompletableFuture<byte[]> call) {
+        CompletableFuture<Message> call) {
       Endpoint peer = nodes.get(to);
       Refusal unreachable = new Refusal(Reason.UNAVAILABLE, "cannot reach " + to);
       if (peer == null || !alive()) {
@@ -126,7 +126,7 @@ public final class LocalNetwork {
         call.completeExceptionally(peer == null ? stopped : unreachable);
         return;
       }
-      CompletableFuture<byte[]> handled =
+      CompletableFuture<Message> handled =
           peer.handlers.run(method, caller, request, deadline.remaining(), () -> {});
       Timers.whenDone(call, (_, _) -> handled.cancel(false));
       Timers.whenDone(

@@ -28,6 +28,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Address;
 import reach.cluster.Authority;
+import reach.cluster.Incarnation;
 import reach.cluster.Member;
 
 class NettyTransportTest {
@@ -76,6 +77,27 @@ class NettyTransportTest {
 
     for (int i = 0; i < requests.size(); i++) {
       assertThat(replies.get(i).join()).isEqualTo(requests.get(i));
+    }
+    awaitNothingHeld();
+  }
+
+  @Test
+  void aTrailerArrivesApartFromItsBodyWhereverAFrameEnds() {
+    byte[] trailer = "0123456789abcdef".getBytes(UTF_8);
+    server.serve(
+        "trailed",
+        Transport.Dispatcher.IO_THREAD,
+        (_, request, _) -> new Message(request, trailer));
+    var random = new Random(1);
+    int chunk = Frame.CHUNK_BYTES;
+    for (int size : new int[] {0, 1, chunk - 17, chunk - 16, chunk - 7, chunk, 8 * chunk - 7}) {
+      byte[] request = new byte[size];
+      random.nextBytes(request);
+      Message reply =
+          caller.call(address, "trailed", new Incarnation("h", 0), request, patiently()).join();
+
+      assertThat(reply.body()).isEqualTo(request);
+      assertThat(reply.trailer()).isEqualTo(trailer);
     }
     awaitNothingHeld();
   }

@@ -81,9 +81,9 @@ class SlowLinkTest {
   }
 
   private CompletableFuture<byte[]> call(String method, byte[] request, Deadline deadline) {
-    var reply = new CompletableFuture<byte[]>();
+    var reply = new CompletableFuture<Message>();
     link.call(method, null, request, deadline, reply);
-    return reply;
+    return reply.thenApply(Message::body);
   }
 
   private byte[] finish(CompletableFuture<byte[]> reply) {

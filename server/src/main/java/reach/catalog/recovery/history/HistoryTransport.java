@@ -4,7 +4,6 @@ import static reach.base.Checks.require;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -16,7 +15,7 @@ import reach.catalog.LogPosition;
 import reach.cluster.Address;
 import reach.cluster.Incarnation;
 import reach.rpc.IncarnationTransport;
-import reach.rpc.Refusals;
+import reach.rpc.Message;
 import reach.rpc.Transport;
 
 /// The transport of a node's roles. Every request names the caller's [Incarnation], and a node of
@@ -33,7 +32,6 @@ record HistoryTransport(
     CommitMarkStore marks,
     Consumer<String> guard)
     implements Transport {
-  private static final int TRAILER_BYTES = 16;
 
   @Override
   public CompletableFuture<byte[]> call(
@@ -46,17 +44,8 @@ record HistoryTransport(
       return CompletableFuture.failedFuture(noHistory());
     }
     var own = new Incarnation(followed.get(), marks.mark().seen().era());
-    CompletableFuture<byte[]> call = network.call(to, method, own, request, deadline);
-    var reply = new CompletableFuture<byte[]>();
-    var _ = reply.whenComplete((_, _) -> call.cancel(false));
-    var _ =
-        call.thenApply(this::readTrailer)
-            .handle(
-                (bytes, failure) ->
-                    failure == null
-                        ? reply.complete(bytes)
-                        : reply.completeExceptionally(Refusals.of(failure)));
-    return reply;
+    return IncarnationTransport.reading(
+        network.call(to, method, own, request, deadline), this::readTrailer);
   }
 
   @Override
@@ -69,7 +58,7 @@ record HistoryTransport(
           byte[] reply = handler.handle(request, deadline);
           // Again, because this node may have moved to a new era while the handler ran.
           LogPosition seen = requireSameIncarnation(caller);
-          byte[] whole = Arrays.copyOf(reply, reply.length + TRAILER_BYTES);
+          var whole = new Message(reply, new byte[Message.TRAILER_BYTES]);
           trailer(whole).putLong(seen.term()).putLong(seen.index());
           return whole;
         });
@@ -94,15 +83,14 @@ record HistoryTransport(
     return new Refusal(Reason.UNAVAILABLE, "the node has not heard from the catalog yet");
   }
 
-  private byte[] readTrailer(byte[] reply) {
-    require(reply.length >= TRAILER_BYTES, "a reply ends early");
+  private byte[] readTrailer(Message reply) {
+    require(reply.trailer().length == Message.TRAILER_BYTES, "a reply ends early");
     ByteBuffer trailer = trailer(reply);
     marks.see(new LogPosition(trailer.getLong(), trailer.getLong()));
-    return Arrays.copyOf(reply, reply.length - TRAILER_BYTES);
+    return reply.body();
   }
 
-  private static ByteBuffer trailer(byte[] reply) {
-    return ByteBuffer.wrap(reply, reply.length - TRAILER_BYTES, TRAILER_BYTES)
-        .order(ByteOrder.LITTLE_ENDIAN);
+  private static ByteBuffer trailer(Message reply) {
+    return ByteBuffer.wrap(reply.trailer()).order(ByteOrder.LITTLE_ENDIAN);
   }
 }
