@@ -21,6 +21,10 @@ class LauncherIT {
     String archive = Outcome.ofProcess(temp, Outcome.LAUNCHER, "release").succeeded().strip();
     Outcome.ofProcess(temp, "tar", "-xzf", archive, "--strip-components=1").succeeded();
     assertThat(Manual.deadLinks(temp)).isEmpty();
+    assertThat(temp.resolve("THIRD-PARTY.txt"))
+        .content()
+        .contains("org.apache.ratis:ratis-server")
+        .doesNotContain("junit", "Unknown license");
     assertThat(Files.readString(temp.resolve("README.md")))
         .contains("./reach demo", "## Documentation")
         .doesNotContain("Maven");
