@@ -26,11 +26,12 @@ One spool holds all the lagging groups, so their number grows with time and not 
 `truncated` is where the log's own blocks begin. Each group has a *floor*, where its slices begin, which does what `truncated` did for replicas: a copy counts only if it reaches the floor, and an empty one can be replayed only if the floor is an origin.
 Floors are not in the view or in heartbeats, which would grow with the groups. A node asks the catalog, and only while there are spools.
 
-## Three traps
+## Four traps
 
 - **Purging goes by a block's birth,** and a spool is younger than its pairs. So is one that was written and never committed, which the catalog would not know of. A writer therefore commits `BeginSpool` first, and no erasure is purged while any log node has a file that is as old as the last of those. That delays a purge by about a minute after an outage. With the rule taken out, `SpoolTest.anErasureIsPurgedOnlyOnceNoSpoolOfItIsLeft` fails.
 - **The leader measures backlogs in the log's bytes,** to slow producers for a returning replica, to find stragglers and to bound households. A spool of one group in 200 would have made a day's backlog look like seven minutes'. So the catalog keeps what each spool replaced.
 - **Voters on old disks would forget a spool,** and log nodes would delete it, while its blocks are gone. That is harmless where a replica has the changes, as with any truncation. So a group is spooled only as far as one verified copy has flushed. A group with none stops all plans anyway.
+- **The first version was guarded by the epoch,** like a truncation. But a further holder of any block raises that, which between slow sites can happen in every round, and a spool takes longer than a round to write. It is now refused only after a boot or a new view.
 
 ## When it saves nothing
 

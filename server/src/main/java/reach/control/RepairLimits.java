@@ -1,5 +1,6 @@
 package reach.control;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -12,6 +13,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.log.LogNode;
 import reach.manifest.Command.Move;
 import reach.manifest.Layout;
 import reach.manifest.Placement;
@@ -23,6 +25,10 @@ final class RepairLimits {
   /// A domain of several hosts that falls silent as a whole is more likely cut off than destroyed.
   /// Its groups stay for this many times `dead_seconds`.
   private static final int DOMAIN_PATIENCE = 10;
+
+  /// The log grows meanwhile, and during the repair. So the wait ends once the log nodes have less
+  /// than this many times its size to spare.
+  private static final int LOG_HEADROOM = 3;
 
   /// The groups of this many hosts may be repaired at once, or one group in [#GROUPS_DIVISOR].
   private static final int HOSTS = 2;
@@ -52,7 +58,7 @@ final class RepairLimits {
     if (planned.isEmpty()) {
       return new Verdict(planned, List.of());
     }
-    Set<String> silentDomains = silentDomains(observation);
+    Set<String> silentDomains = logHasRoom(observation) ? silentDomains(observation) : Set.of();
     long free =
         limit(layout)
             - layout.view().placements().stream().filter(each -> isRepair(each, gone)).count();
@@ -77,6 +83,16 @@ final class RepairLimits {
       }
     }
     return new Verdict(moves, List.copyOf(warnings));
+  }
+
+  /// Below level 9 no log node says, so nothing waits.
+  private static boolean logHasRoom(Observation observation) {
+    List<LogNode.Report> logs =
+        observation.layout().ring(Role.LOG).stream()
+            .flatMap(node -> observation.log(node.name()).stream())
+            .toList();
+    return logs.stream().mapToDouble(log -> requireNonNullElse(log.spareBytes(), 0L)).sum()
+        > LOG_HEADROOM * logs.stream().mapToDouble(LogNode.Report::bytes).sum();
   }
 
   private static boolean isRepair(Placement placement, Set<String> gone) {

@@ -1,8 +1,10 @@
 package reach.control;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
@@ -11,6 +13,7 @@ import reach.cluster.Role;
 import reach.log.SpoolOrder;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
+import reach.rpc.Refusals;
 import reach.runtime.Host;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
@@ -34,24 +37,25 @@ final class Spooling {
 
   private final Host host;
   private CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
-  private Deadline nextWarning;
+  private Deadline nextOrder;
   private int orders;
 
   Spooling(Host host) {
     this.host = host;
-    nextWarning = host.scheduler().after(Timing.LOG_PERIOD);
+    nextOrder = host.scheduler().after(Duration.ZERO);
   }
 
   /// Sends an order if one is due, and does not wait for it.
   void update(Observation observation) {
-    if (!writing.isDone()) {
+    if (writing.state() == Future.State.FAILED) {
+      // Each attempt may leave a file on some log nodes for a minute.
+      nextOrder = host.scheduler().after(Timing.IDLE_PERIOD);
+      LOG.info("A spool will be tried again: {}", Refusals.of(writing.exceptionNow()).detail());
+      writing = CompletableFuture.completedFuture(null);
+    }
+    if (writing.state() != Future.State.SUCCESS || !nextOrder.passed()) {
       return;
     }
-    if (writing.isCompletedExceptionally() && nextWarning.passed()) {
-      nextWarning = host.scheduler().after(Timing.LOG_PERIOD);
-      LOG.info("A spool will be tried again: {}", writing.exceptionNow().toString());
-    }
-    writing = CompletableFuture.completedFuture(null);
     List<Member> writers =
         observation.layout().ring(Role.LOG).stream()
             .filter(node -> observation.keepsBlocks(node.name()))
@@ -92,7 +96,12 @@ final class Spooling {
                 group ->
                     observation.copies(group).stream().anyMatch(copy -> copy.flushed() >= through));
     return !behind.isEmpty() && saves && copied
-        ? Optional.of(new SpoolOrder(observation.progress().epoch(), through, behind))
+        ? Optional.of(
+            new SpoolOrder(
+                observation.progress().epoch(),
+                observation.layout().view().version(),
+                through,
+                behind))
         : Optional.empty();
   }
 

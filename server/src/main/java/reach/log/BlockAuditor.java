@@ -52,6 +52,7 @@ final class BlockAuditor {
   private final BlockFetcher fetcher;
   private final ArrayDeque<BlockId> toScrub = new ArrayDeque<>();
   private volatile long oldestMillis;
+  private volatile long spareBytes;
   private volatile Findings findings = new Findings(0, 0, Set.of());
 
   BlockAuditor(Host host, ManifestClient manifest, BlockFiles files, BlockFetcher fetcher) {
@@ -70,7 +71,12 @@ final class BlockAuditor {
     return oldestMillis;
   }
 
+  long spareBytes() {
+    return spareBytes;
+  }
+
   Duration step() throws IOException {
+    spareBytes = files.spareBytes();
     Audit.Request found = files.inventory(host.name());
     List<BlockId> present = found.sound();
     Stream.concat(present.stream(), found.damaged().stream())

@@ -34,6 +34,7 @@ final class BlockFiles {
   private static final int MAX_BLOCK_BYTES = 2 * BlockWriter.MAX_BATCH_BYTES;
 
   private final Disk disk;
+  private final Path data;
   private final Path folder;
   private final int groups;
   private final Set<BlockId> damaged = ConcurrentHashMap.newKeySet();
@@ -51,6 +52,7 @@ final class BlockFiles {
   /// @param data the node's data folder
   BlockFiles(Disk disk, Path data, int groups) {
     this.disk = disk;
+    this.data = data;
     this.folder = data.resolve("log");
     this.groups = groups;
   }
@@ -220,6 +222,11 @@ final class BlockFiles {
         .flatMap(name -> BlockId.parse(name.split("-", 2)[0]).stream())
         .mapToLong(BlockId::bornMillis)
         .reduce(barredBeforeMillis, Math::min);
+  }
+
+  /// As [Disk#spareBytes]. The folder may be on a volume of its own, or not be made yet.
+  long spareBytes() throws IOException {
+    return disk.spareBytes(folderIsDurable ? folder : data);
   }
 
   long bytes() {

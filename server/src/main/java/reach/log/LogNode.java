@@ -1,9 +1,11 @@
 package reach.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.cluster.NodeConfig;
 import reach.manifest.client.ManifestClient;
@@ -14,6 +16,7 @@ import reach.runtime.SystemDisk;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 import reach.runtime.Workers;
+import reach.wire.FormatLevel;
 
 /// The log role: stores blocks for gateways, serves them to other log nodes, and serves their
 /// slices to shards.
@@ -27,8 +30,20 @@ public final class LogNode implements AutoCloseable {
   /// @param auditedEpoch the manifest's epoch when its files were last compared with it
   /// @param missing the blocks that it should keep and lacks a sound copy of
   /// @param lacking the snapshots of those blocks, as far as its last audit has listed them
+  /// @param spareBytes how much more its disk could take at that audit; absent below level 9
   public record Report(
-      long auditedEpoch, int missing, Set<Long> lacking, long bytes, boolean diskFailing) {
+      long auditedEpoch,
+      int missing,
+      Set<Long> lacking,
+      long bytes,
+      boolean diskFailing,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long spareBytes) {
+    /// With no word of its room.
+    public Report(
+        long auditedEpoch, int missing, Set<Long> lacking, long bytes, boolean diskFailing) {
+      this(auditedEpoch, missing, lacking, bytes, diskFailing, null);
+    }
+
     /// A report that lists none of the missing blocks.
     public Report(long auditedEpoch, int missing, long bytes, boolean diskFailing) {
       this(auditedEpoch, missing, Set.of(), bytes, diskFailing);
@@ -124,7 +139,12 @@ public final class LogNode implements AutoCloseable {
     BlockAuditor.Findings findings = auditor.findings();
     int missing = Math.max(findings.missing(), files.hasDamage() ? 1 : 0);
     return new Report(
-        findings.epoch(), missing, findings.lacking(), files.bytes(), probe.isFailing());
+        findings.epoch(),
+        missing,
+        findings.lacking(),
+        files.bytes(),
+        probe.isFailing(),
+        FormatLevel.current() >= FormatLevel.THIRD ? auditor.spareBytes() : null);
   }
 
   /// This node has no file of a block that was born before this catalog time, and will take none.

@@ -5,8 +5,6 @@ import static reach.log.BlockFormat.check;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import reach.change.SliceFormat;
 import reach.manifest.Slot;
 import reach.wire.WireReader;
@@ -18,41 +16,43 @@ import reach.wire.WireWriter;
 ///                       replaced block, with its length
 ///     a group's part    its slice of each replaced block, with its length; or nothing, if the
 ///                       spool lacks the group
-///
-/// An instance builds one.
 final class SpoolFormat {
   private static final int VERSION = 1;
+  private static final int LENGTH_BYTES = 5;
+  private static final int HEAD_BYTES = 32;
 
-  private final WireWriter shared = new WireWriter();
-  private final SortedMap<Integer, WireWriter> slices = new TreeMap<>();
+  private SpoolFormat() {}
 
-  SpoolFormat(Slot first, List<Integer> groups) {
-    shared.writeVarint(VERSION);
-    first.write(shared);
-    groups.forEach(group -> slices.put(group, new WireWriter()));
+  /// The most that one block adds to a spool.
+  static long mostBytes(BlockParts block) {
+    return block.bytes() + LENGTH_BYTES * (1L + block.slices().length);
   }
 
-  /// Adds the next block's parts.
-  ///
-  /// @param block with a slice for each of the spool's groups, in ascending order
-  void add(BlockParts block) {
-    shared.writeBytes(block.shared());
-    int next = 0;
-    for (WireWriter own : slices.values()) {
-      own.writeBytes(block.slices()[next++]);
-    }
-  }
-
-  long bytes() {
-    return shared.size() + slices.values().stream().mapToLong(WireWriter::size).sum();
-  }
-
+  /// @param blocks each with just a slice for each of the `kept` groups, in their order
   /// @param groups how many the cluster has
-  BlockParts toParts(int groups) {
+  static BlockParts write(Slot first, List<BlockParts> blocks, List<Integer> kept, int groups) {
     byte[][] parts = new byte[groups][];
     Arrays.fill(parts, new byte[0]);
-    slices.forEach((group, own) -> parts[group] = own.toBytes());
-    return new BlockParts(shared.toBytes(), parts);
+    for (int i = 0; i < kept.size(); i++) {
+      int place = i;
+      List<byte[]> slices = blocks.stream().map(block -> block.slices()[place]).toList();
+      parts[kept.get(place)] = finish(writerFor(slices), slices);
+    }
+    List<byte[]> shared = blocks.stream().map(BlockParts::shared).toList();
+    WireWriter head = writerFor(shared);
+    head.writeVarint(VERSION);
+    first.write(head);
+    return new BlockParts(finish(head, shared), parts);
+  }
+
+  private static WireWriter writerFor(List<byte[]> parts) {
+    return new WireWriter(
+        HEAD_BYTES + parts.stream().mapToInt(part -> part.length + LENGTH_BYTES).sum());
+  }
+
+  private static byte[] finish(WireWriter out, List<byte[]> parts) {
+    parts.forEach(out::writeBytes);
+    return out.toBytes();
   }
 
   /// What one group's store applies after a snapshot.

@@ -28,7 +28,7 @@ final class SpoolWriter {
   private static final Duration TURN = Duration.ofSeconds(5);
 
   /// A spool, and the last snapshot in it.
-  private record Gathered(SpoolFormat spool, long through) {}
+  private record Gathered(BlockParts spool, long through) {}
 
   private final Host host;
   private final ManifestClient manifest;
@@ -50,12 +50,11 @@ final class SpoolWriter {
     long after = begun.truncated();
     while (after < order.through() && !turn.passed()) {
       Gathered next = gather(after, order, deadline);
-      long viewVersion = manifest.layout().view().version();
       var id = new BlockId(begun.timeMillis(), host.scheduler().randomLong());
-      Block block = placer.store(id, next.spool.toParts(bands.groups()), deadline);
+      Block block = placer.store(id, next.spool, deadline);
       manifest.submit(
           new Command.CommitSpool(
-              order.epoch(), viewVersion, after, next.through, order.groups(), block),
+              order.epoch(), order.viewVersion(), after, next.through, order.groups(), block),
           deadline);
       after = next.through;
     }
@@ -64,24 +63,31 @@ final class SpoolWriter {
   /// As much as one reply to a replica should carry, or one block if that has more.
   private Gathered gather(long after, SpoolOrder order, Deadline deadline) {
     BlockPage page = pageAfter(after, order, deadline);
-    Slot next = page.slots().getFirst();
-    var spool = new SpoolFormat(next, order.groups());
-    long through = after;
-    while (page.slots().getFirst().equals(next)) {
+    Slot first = page.slots().getFirst();
+    var taken = new ArrayList<BlockParts>();
+    long bytes = 0;
+    for (Slot next = first; page.slots().getFirst().equals(next); ) {
       for (BlockParts block : read(page, order.groups(), deadline)) {
-        if (through > after && spool.bytes() + block.bytes() > SliceServer.REPLY_BYTES) {
-          return new Gathered(spool, through);
+        bytes += SpoolFormat.mostBytes(block);
+        if (bytes > SliceServer.REPLY_BYTES && !taken.isEmpty()) {
+          return join(first, taken, order);
         }
-        spool.add(block);
-        through = next.snapshot();
+        taken.add(block);
         next = next.next();
       }
+      long through = next.snapshot() - 1;
       if (through >= order.through()) {
         break;
       }
       page = through < page.last() ? page.from(through) : pageAfter(through, order, deadline);
     }
-    return new Gathered(spool, through);
+    return join(first, taken, order);
+  }
+
+  private Gathered join(Slot first, List<BlockParts> blocks, SpoolOrder order) {
+    return new Gathered(
+        SpoolFormat.write(first, blocks, order.groups(), bands.groups()),
+        first.snapshot() + blocks.size() - 1);
   }
 
   /// Some of the ordered blocks that directly follow a snapshot.

@@ -209,9 +209,9 @@ public sealed interface Command {
   /// that age is left. From format level 9 on, as are the next two.
   record BeginSpool() implements Command {}
 
-  /// Replaces the log's first blocks by a [Spool] for some groups, unless a boot or a placement has
-  /// changed since `epoch`, or the log no longer begins at `after`. Its holders must pass the tests
-  /// of a [Commit].
+  /// Replaces the log's first blocks by a [Spool] for some groups, unless a node has booted since
+  /// `epoch`, the view has changed, or the log no longer begins at `after`. The epoch itself may
+  /// have risen, since blocks can get further holders all the while that a spool is written.
   record CommitSpool(
       long epoch, long viewVersion, long after, long through, List<Integer> groups, Block block)
       implements Command {}

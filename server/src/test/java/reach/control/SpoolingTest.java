@@ -61,7 +61,7 @@ class SpoolingTest {
     assertThat(plan(FormatLevel.THIRD, 2, 3_000, 0)).isEmpty();
     assertThat(plan(FormatLevel.THIRD, 2, 1_500, 1)).isEmpty();
     assertThat(plan(FormatLevel.THIRD, 2, 3_000, 1))
-        .contains(new SpoolOrder(BOOT, 2_000, List.of(0)));
+        .contains(new SpoolOrder(BOOT, 1, 2_000, List.of(0)));
     assertThat(plan(FormatLevel.THIRD, 2, 3_000, 2)).isPresent();
   }
 
@@ -79,6 +79,6 @@ class SpoolingTest {
   void aSpoolForEveryGroupIsWrittenOnlyToShortenALongLog() {
     assertThat(plan(FormatLevel.THIRD, 1, 9_000, 1)).isEmpty();
     assertThat(plan(FormatLevel.THIRD, 1, 10_000, 1))
-        .contains(new SpoolOrder(BOOT, 9_000, List.of(0)));
+        .contains(new SpoolOrder(BOOT, 1, 9_000, List.of(0)));
   }
 }

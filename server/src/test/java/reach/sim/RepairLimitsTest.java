@@ -5,13 +5,20 @@ import static reach.sim.ScenarioTest.play;
 
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import reach.manifest.Placement;
 import reach.sim.Cluster.Shape;
+import reach.wire.FormatLevel;
 
 class RepairLimitsTest {
   /// n0-n2 vote, n0-n5 keep blocks, and n6-n14 keep three groups, in three racks.
   private static final Shape RACKS = new Shape(15, 3, 6, 9, 1, 3, 3);
+
+  @BeforeEach
+  void raiseTheLevel() {
+    FormatLevel.learn(FormatLevel.THIRD);
+  }
 
   private static List<SimNode> lastRack(Cluster cluster) {
     return cluster.nodes.stream().filter(node -> node.member.domain().equals("rack2")).toList();
@@ -79,6 +86,24 @@ class RepairLimitsTest {
               .filteredOn(SimNode::isAlive)
               .hasSizeGreaterThanOrEqualTo(2);
           further.start();
+          lastRack(cluster).forEach(SimNode::start);
+        });
+  }
+
+  @Test
+  void theWaitForADomainEndsBeforeTheLogFillsItsDisks() {
+    play(
+        RACKS,
+        cluster -> {
+          List<SimNode> logs = cluster.nodes.subList(0, 6);
+          logs.forEach(node -> node.volume.capacity = 12_000);
+          lastRack(cluster).forEach(SimNode::kill);
+          cluster.passSeconds(5);
+          int refused = cluster.clients.refused;
+          cluster.passSeconds(8 * Cluster.DEAD_SECONDS);
+          assertThat(lastRack(cluster)).noneMatch(node -> keepsAGroup(cluster, node));
+          assertThat(cluster.clients.refused).isEqualTo(refused);
+          logs.forEach(node -> node.volume.capacity = Long.MAX_VALUE);
           lastRack(cluster).forEach(SimNode::start);
         });
   }

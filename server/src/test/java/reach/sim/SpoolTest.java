@@ -3,6 +3,7 @@ package reach.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -165,6 +166,20 @@ class SpoolTest {
           cluster.raft.holding = _ -> false;
           cluster.raft.release();
           assertThat(cluster.progress().truncated()).isEqualTo(truncated);
+        });
+  }
+
+  @Test
+  void spoolsAreWrittenWhileBlocksKeepGettingFurtherHolders() {
+    play(
+        (cluster, _) -> {
+          int before = spools(cluster).size();
+          cluster.network.slowness.put("log.spool", Duration.ofSeconds(1));
+          for (int turn = 0; turn < 100; turn++) {
+            cluster.raft.commit(new Command.AddHolders(List.of()));
+            cluster.pass(Duration.ofMillis(400));
+          }
+          assertThat(spools(cluster)).hasSizeGreaterThan(before + 1);
         });
   }
 

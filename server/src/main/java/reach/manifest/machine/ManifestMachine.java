@@ -698,7 +698,10 @@ public final class ManifestMachine implements StateMachine {
   }
 
   private void commitSpool(Command.CommitSpool spool) {
-    expectEpoch(spool.epoch());
+    if (spool.viewVersion() != layout.view().version()
+        || hasBootedSince(List.copyOf(boots.keySet()), spool.epoch())) {
+      throw new Refusal(Reason.STALE, "a node restarted or a group moved meanwhile");
+    }
     if (isMisplaced(spool.block(), spool.viewVersion(), spool.epoch(), true)) {
       throw new Refusal(Reason.STALE, "the spool is on the wrong log nodes");
     }
