@@ -8,7 +8,7 @@ import java.util.List;
 /// The messages waiting for one link. Those of one piece go first. Long ones take turns a piece at
 /// a time, as far as the [Window] allows. Bytes leave the heap only as the socket takes them.
 final class Outbox {
-  /// Is told how much of a call's long message is still to be sent.
+  /// Is told how much of a call's long message has yet to cross, or 0 once all is sent.
   @FunctionalInterface
   interface Listener {
     void moved(long call, int leftBytes);
@@ -77,7 +77,7 @@ final class Outbox {
       } else if (!bulk.isEmpty() && window.isOpen()) {
         Queued message = bulk.remove();
         writePiece(channel, message, window.pieceBytes());
-        listener.moved(message.first.call(), message.left());
+        report(message);
       } else {
         return;
       }
@@ -111,8 +111,14 @@ final class Outbox {
   /// Takes the answer to a probe, and says whether a message waits for the window.
   boolean answered(long probe) {
     window.answered(probe, System.nanoTime());
-    bulk.forEach(message -> listener.moved(message.first.call(), message.left()));
+    bulk.forEach(this::report);
     return !bulk.isEmpty();
+  }
+
+  /// What the socket has taken has not crossed yet, or a new link would seem the fastest.
+  private void report(Queued message) {
+    int underWay = message.left() == 0 ? 0 : (int) Math.min(message.sent, window.underWayBytes());
+    listener.moved(message.first.call(), message.left() + underWay);
   }
 
   boolean waitsForWindow() {

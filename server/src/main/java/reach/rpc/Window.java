@@ -42,7 +42,7 @@ final class Window {
   /// Call it before sending, since the link may have slowed while it was not measured.
   void age(long now) {
     if (probes.isEmpty() && now - arrivedAt > MEMORY_NANOS) {
-      long lately = (sentBytes - arrivedBytes) * MEMORY_NANOS / (now - arrivedAt);
+      long lately = underWayBytes() * MEMORY_NANOS / (now - arrivedAt);
       limitBytes = Math.min(limitBytes, Math.max(FIRST_BYTES, lately));
       probedBytes = sentBytes;
       arrivedBytes = sentBytes;
@@ -51,7 +51,11 @@ final class Window {
   }
 
   boolean isOpen() {
-    return sentBytes - arrivedBytes < limitBytes;
+    return underWayBytes() < limitBytes;
+  }
+
+  long underWayBytes() {
+    return sentBytes - arrivedBytes;
   }
 
   int pieceBytes() {
@@ -73,7 +77,7 @@ final class Window {
   /// Notes a probe that is being sent, and returns its number.
   long probe(long now) {
     probedBytes = sentBytes;
-    probes.add(new Probe(++probeCount, sentBytes, sentBytes - arrivedBytes, now));
+    probes.add(new Probe(++probeCount, sentBytes, underWayBytes(), now));
     return probeCount;
   }
 

@@ -1,5 +1,7 @@
 package reach.runtime;
 
+import reach.rpc.StallClock;
+import java.util.Collections;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -74,12 +76,11 @@ public final class DeputyCalls {
   private byte[] askOnce(Hedger.Call call) {
     Duration delay = hedger.delayOf(call);
     Duration trusted = trust.left(call.method(), patience());
+    Duration attempt = delay.multipliedBy(DELAYS_PER_ATTEMPT).plus(SILENT_TRUST);
     // Deputies that have lost the node's trust still get a brief chance to win it back.
     Deadline deadline =
         trusted.isPositive()
-            ? call.deadline()
-                .atMost(delay.multipliedBy(DELAYS_PER_ATTEMPT).plus(SILENT_TRUST))
-                .atMost(trusted)
+            ? StallClock.within(call.deadline(), Collections.min(List.of(attempt, trusted)))
             : call.deadline().atMost(delay);
     byte[] reply =
         hedger.callOne(
