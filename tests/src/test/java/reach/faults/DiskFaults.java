@@ -201,7 +201,7 @@ final class DiskFaults {
     cluster.network().heal(dice.random().nextBoolean());
   }
 
-  private void clearSuspect(Dice dice) throws Exception {
+  void clearSuspect(Dice dice) throws Exception {
     if (suspect != null) {
       replaceDisks(dice.victim(suspect));
       cluster.up();

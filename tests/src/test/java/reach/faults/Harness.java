@@ -206,7 +206,10 @@ public final class Harness {
             ? LocalCluster.LAUNCHER
             : roll ? NextBuild.make(dir.resolve("next")) : null;
     try (var cluster =
-        new LocalCluster(dir, nodes, shards, groupCount, firstPort, launcher, options)) {
+        mishaps.stream().anyMatch(Mishap::needsDomains)
+            ? new LocalCluster(
+                dir, DomainFaults.hosts(firstPort), shards, groupCount, launcher, options)
+            : new LocalCluster(dir, nodes, shards, groupCount, firstPort, launcher, options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
       cluster.relayTraffic();
       load.changesWait = older != null;

@@ -30,7 +30,11 @@ final class LocalCluster implements AutoCloseable {
   static final String LAUNCHER = System.getProperty("reach.launcher", "./reach");
   private static final Duration UP_LIMIT = Duration.ofMinutes(4);
   private static final Duration POLL = Duration.ofMillis(20);
-  private static final int PORTS_PER_NODE = 3;
+  static final int PORTS_PER_NODE = 3;
+
+  private interface Founding {
+    void run(LocalCluster cluster) throws IOException, InterruptedException;
+  }
 
   private record Listing(List<String> urls, List<Node> nodes) {}
 
@@ -58,23 +62,69 @@ final class LocalCluster implements AutoCloseable {
   LocalCluster(
       Path home, int nodes, int shards, int groups, int port, String launcher, String... options)
       throws IOException, InterruptedException, GeneralSecurityException {
+    this(
+        home,
+        launcher,
+        cluster ->
+            cluster.up(
+                settings(
+                    shards,
+                    groups,
+                    Stream.concat(
+                        Stream.of("--nodes=" + nodes, "--port=" + port), Stream.of(options)))));
+  }
+
+  /// A cluster from lines for `configure`, which unlike `up` can put nodes in one failure domain.
+  LocalCluster(
+      Path home, List<String> hosts, int shards, int groups, String launcher, String... options)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    this(
+        home,
+        launcher,
+        cluster -> cluster.configure(hosts, settings(shards, groups, Stream.of(options))));
+  }
+
+  private LocalCluster(Path home, String launcher, Founding founding)
+      throws IOException, InterruptedException, GeneralSecurityException {
     this.launcher = launcher;
     this.home = Files.createDirectories(home).toAbsolutePath().normalize();
     dir = this.home.resolve("cluster");
     try {
-      Stream<String> usual =
-          Stream.of(
-              "--nodes=" + nodes,
-              "--shards=" + shards,
-              "--groups=" + groups,
-              "--port=" + port,
-              "--dead-seconds=" + DEAD_AFTER.toSeconds());
-      up(Stream.concat(usual, Stream.of(options)).toArray(String[]::new));
+      founding.run(this);
       http = new Http(dir.resolve("token"), null);
     } catch (IOException | InterruptedException | RuntimeException e) {
       killAll();
       throw e;
     }
+  }
+
+  private static String[] settings(int shards, int groups, Stream<String> others) {
+    Stream<String> usual =
+        Stream.of(
+            "--shards=" + shards, "--groups=" + groups, "--dead-seconds=" + DEAD_AFTER.toSeconds());
+    return Stream.concat(usual, others).toArray(String[]::new);
+  }
+
+  /// The folder is then marked as one that `up` made, so that `up` runs its nodes.
+  private void configure(List<String> hosts, String[] settings)
+      throws IOException, InterruptedException {
+    Path list = Files.write(home.resolve("hosts.txt"), hosts);
+    Stream<String> command = Stream.of(launcher, "configure", "--dir=" + dir, "--hosts=" + list);
+    Shell.run(Stream.concat(command, Stream.of(settings)).toArray(String[]::new));
+    Path blueprint = dir.resolve("blueprint.json");
+    Http.JSON.writeValue(
+        blueprint, ((ObjectNode) Http.JSON.readTree(blueprint)).put("local", true));
+    Files.delete(dir.resolve("cluster.json"));
+    Process up = launchUp();
+    try {
+      while (up.isAlive() && names().isEmpty()) {
+        Thread.sleep(POLL);
+      }
+      Shell.run(launcher, "init", "--dir=" + dir);
+    } finally {
+      up.destroyForcibly().waitFor();
+    }
+    up();
   }
 
   static int usualGroups(int nodes, int shards) {

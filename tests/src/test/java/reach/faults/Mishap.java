@@ -85,7 +85,16 @@ enum Mishap {
   FAILING_DISK,
   /// A shard node stays dead until spools are written for it. Then a log node gets an empty or old
   /// disk, and the first returns.
-  LOST_SPOOLS;
+  LOST_SPOOLS,
+  /// A failure domain's uplink is slow, so that its writes are hedged, and then it is lost with its
+  /// disks. A run that names this or the next has the cluster of [DomainFaults#hosts].
+  LOSE_SLOW_DOMAIN,
+  /// A large batch needs seconds to cross any link between two failure domains.
+  THIN_DOMAIN_LINKS;
+
+  boolean needsDomains() {
+    return this == LOSE_SLOW_DOMAIN || this == THIN_DOMAIN_LINKS;
+  }
 
   /// All that this user can inject, apart from those that must be named.
   static List<Mishap> possible() {

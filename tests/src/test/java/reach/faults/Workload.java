@@ -146,7 +146,13 @@ final class Workload {
     Recorder.insist(() -> client.ask(Kind.ASK, questions.draw(seeds)));
   }
 
-  /// The same at one gateway, and within a time.
+  /// Returns as soon as one gateway has acknowledged a new batch of 100,000 pairs.
+  void demandBulkBatch(String url) throws InterruptedException {
+    int batch = bulkBatches.getAndIncrement();
+    deliver(() -> recorder.send(url, batch));
+  }
+
+  /// As [#demandProgress()] at one gateway, and within a time.
   void demandProgress(String url, Duration limit) throws InterruptedException {
     long start = System.nanoTime();
     int batch = batches.getAndIncrement();
