@@ -61,6 +61,17 @@ final class FairQueue<T> {
         .getFirst();
   }
 
+  /// About how many go before a request, whether it waits or is yet to be added. Each other token
+  /// gets as many turns as its own.
+  int ahead(T request) {
+    NavigableSet<T> own = lines.getOrDefault(tokenOf.apply(request), new TreeSet<>(order));
+    boolean isLast = own.higher(request) == null;
+    int before =
+        isLast ? own.size() - (own.contains(request) ? 1 : 0) : own.headSet(request).size();
+    int others = lines.values().stream().mapToInt(line -> Math.min(line.size(), before + 1)).sum();
+    return before + others - Math.min(own.size(), before + 1);
+  }
+
   /// The last request of the token that has most waiting. The queue must not be empty.
   T lastOfLongestLine() {
     return Collections.max(lines.reversed().values(), Comparator.comparingInt(NavigableSet::size))

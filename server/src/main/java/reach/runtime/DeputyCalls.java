@@ -1,8 +1,7 @@
 package reach.runtime;
 
-import reach.rpc.StallClock;
-import java.util.Collections;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -12,6 +11,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
+import reach.rpc.StallClock;
 
 /// Asks one of a node's [Deputies], or the voters themselves if it has none or all keep failing.
 ///

@@ -2,6 +2,7 @@ package reach.solver;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,8 +25,9 @@ import reach.runtime.Versioned;
 import reach.sketch.SketchSpec;
 import reach.wire.FormatLevel;
 
-/// Has another gateway answer one kind of query: while this one is starting, and when the snapshot
-/// needs a solver that this build lacks, which happens only while the gateways run two releases.
+/// Has another gateway answer one kind of query: while this one is starting or its queue is too
+/// long, and when the snapshot needs a solver that this build lacks, which happens only while the
+/// gateways run two releases.
 final class Forwarder<Q, A> {
   /// Ends a query whose snapshot needs another build's solver.
   static final class OtherSolver extends RuntimeException {
@@ -83,6 +85,9 @@ final class Forwarder<Q, A> {
   private final Class<A> answerType;
   private final Local<Q, A> local;
   private final BooleanSupplier warm;
+
+  /// Until then the others are taken to be full too, since asking would double what a flood costs.
+  private volatile Deadline othersFullUntil = Deadline.after(Duration.ZERO);
 
   /// @param warm false while this gateway is starting
   Forwarder(
@@ -163,6 +168,8 @@ final class Forwarder<Q, A> {
     for (boolean allWereReady = false; ; ) {
       try {
         return local.answer(request, arrival, deadline);
+      } catch (Refusal refusal) {
+        return overflow(refusal, request, token, deadline);
       } catch (OtherSolver lacking) {
         List<Member> silent = new ArrayList<>();
         Optional<A> answer = askOthers(Integer.MAX_VALUE, request, token, deadline, silent::add);
@@ -186,6 +193,26 @@ final class Forwarder<Q, A> {
         allWereReady = true;
       }
     }
+  }
+
+  /// Planners who ask back to back collect at the slowest gateway, while the others have room.
+  private A overflow(Refusal refusal, Q request, String token, Deadline deadline) {
+    if (!refusal.detail().equals(QueryScheduler.QUEUE_TOO_LONG) || !othersFullUntil.passed()) {
+      throw refusal;
+    }
+    Optional<A> answer;
+    try {
+      answer = askOthers(1, request, token, deadline, _ -> {});
+    } catch (Refusal theirs) {
+      if (!theirs.reason().retryable()) {
+        throw theirs;
+      }
+      answer = Optional.empty();
+    }
+    if (answer.isEmpty()) {
+      othersFullUntil = Deadline.after(Timing.CHECK_PERIOD);
+    }
+    return answer.orElseThrow(() -> refusal);
   }
 
   /// A pin is gone only if no gateway that may come back, or become ready, can have its solver.
@@ -260,9 +287,12 @@ final class Forwarder<Q, A> {
   }
 
   /// A query may rightly take long, so only a ping tells that its gateway has stopped. A node that
-  /// does not serve yet counts as stopped.
+  /// does not serve yet counts as stopped. The pings grow rarer, since hundreds of queries may
+  /// wait.
   private boolean endsWhileAlive(CompletableFuture<byte[]> call, Member gateway) {
-    while (!Refusals.endsWithin(call, Timing.URGENT_PERIOD)) {
+    for (Duration pause = Timing.URGENT_PERIOD;
+        !Refusals.endsWithin(call, pause);
+        pause = Collections.min(List.of(pause.multipliedBy(2), Timing.CHECK_PERIOD))) {
       if (!answersPing(gateway)) {
         return false;
       }

@@ -6,9 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import reach.admission.AdmissionQueue.Forecast;
 import reach.admission.AdmissionQueue.Headroom;
 import reach.admission.AdmissionQueue.Reservation;
 
@@ -24,7 +27,7 @@ class AdmissionQueueTest {
     }
 
     @Override
-    public Duration checkWait(Duration waited) {
+    public Duration checkWait(Duration waited, Supplier<Optional<Forecast>> forecast) {
       return Duration.ofSeconds(1);
     }
   }
@@ -35,7 +38,7 @@ class AdmissionQueueTest {
     }
 
     @Override
-    public Duration checkWait(Duration waited) {
+    public Duration checkWait(Duration waited, Supplier<Optional<Forecast>> forecast) {
       WAITS.release();
       return Duration.ofMinutes(1);
     }
@@ -47,7 +50,7 @@ class AdmissionQueueTest {
     }
 
     @Override
-    public Duration checkWait(Duration waited) {
+    public Duration checkWait(Duration waited, Supplier<Optional<Forecast>> forecast) {
       throw new UnsupportedOperationException("will not wait");
     }
   }

@@ -2,10 +2,13 @@ package reach.solver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -82,6 +85,39 @@ class ForwarderTest {
       assertThat(refusal.detail()).contains("does not know lists");
       hasSolver.set(true);
       assertThat(ask.get()).isEqualTo("here");
+    }
+  }
+
+  @Test
+  void aQueryThatFindsTheQueueTooLongGoesToAGatewayWithRoomOrIsRefused() {
+    try (var cluster = new GrowingCluster(2, 0)) {
+      var full = new Refusal(Reason.OVERLOADED, QueryScheduler.QUEUE_TOO_LONG);
+      var hasRoom = new AtomicBoolean(true);
+      var forwarder =
+          new Forwarder<String, String>(
+              cluster.routesOf(cluster.gateways().getFirst()),
+              "query",
+              String.class,
+              (_, _, _) -> {
+                throw full;
+              },
+              () -> true);
+      new Forwarder<String, String>(
+              cluster.routesOf(cluster.gateways().getLast()),
+              "query",
+              String.class,
+              (_, _, _) ->
+                  Optional.of("elsewhere").filter(_ -> hasRoom.get()).orElseThrow(() -> full),
+              () -> true)
+          .serve(String.class, () -> true);
+      Callable<String> ask =
+          () -> forwarder.answer("question", When.NOW, "", Deadline.after(Duration.ofSeconds(30)));
+
+      await().until(ask, "elsewhere"::equals);
+      hasRoom.set(false);
+      assertThat(catchThrowableOfType(Refusal.class, ask::call)).isSameAs(full);
+      hasRoom.set(true);
+      await().ignoreExceptions().until(ask, "elsewhere"::equals);
     }
   }
 

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.util.BufferUtil;
 import org.jspecify.annotations.Nullable;
 import reach.admission.AdmissionQueue;
+import reach.admission.AdmissionQueue.Forecast;
 import reach.admission.HeapShares;
 import reach.admission.Offload;
 import reach.api.When;
@@ -179,7 +181,7 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   }
 
   @Override
-  public Duration checkWait(Duration waited) {
+  public Duration checkWait(Duration waited, Supplier<Optional<Forecast>> forecast) {
     Deadline deadline = statedDeadline();
     deadline.check("room in the gateway");
     if (waited.compareTo(MAX_WAIT) > 0) {

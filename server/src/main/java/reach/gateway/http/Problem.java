@@ -78,10 +78,14 @@ public record Problem(
   }
 
   public Reply toReply() {
+    return toReply(/* retrySeconds= */ 1);
+  }
+
+  Reply toReply(long retrySeconds) {
     Map<String, String> headers = new HashMap<>();
     headers.put("Content-Type", "application/problem+json");
     if (status == 429 || status == 503) {
-      headers.put("Retry-After", "1");
+      headers.put("Retry-After", String.valueOf(retrySeconds));
     }
     if (status == 401) {
       headers.put("WWW-Authenticate", "Bearer");

@@ -11,12 +11,14 @@ import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.admission.AdmissionQueue;
+import reach.admission.RetrySpacing;
 import reach.base.Checks;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -33,11 +35,15 @@ public final class Router {
           .mapToObj(Duration::ofMillis)
           .toArray(Duration[]::new);
 
+  /// Slows clients that come straight back, whose refusals would take the cores from the answers.
+  private static final Duration FLOOD_PAUSE = Duration.ofMillis(400);
+
   private final RoutesConfig routes;
   private final Access access;
   private final Queues queues;
   private final Backend backend;
   private final MeterRegistry meters;
+  private final RetrySpacing retries = new RetrySpacing();
 
   @FunctionalInterface
   public interface Action {
@@ -171,6 +177,10 @@ public final class Router {
   private Reply counted(Exception failure) {
     Problem problem = Problem.of(failure);
     meters.counter("reach.http.refusals", "status", String.valueOf(problem.status())).increment();
-    return problem.toReply();
+    long seconds = problem.status() == 429 ? retries.secondsToWait(System.nanoTime()) : 1;
+    if (seconds == RetrySpacing.MOST_SECONDS) {
+      LockSupport.parkNanos(FLOOD_PAUSE.toNanos());
+    }
+    return problem.toReply(seconds);
   }
 }
