@@ -15,8 +15,8 @@ import reach.store.engine.state.Recent;
 /// One store's [dense lists][DenseList] that were read last. They are few, but the best picks and
 /// the common targets are among them, so they hold much of what plans read. Thread-safe.
 final class BitmapCache {
-  /// A bitmap costs as much to use as a list with a pair for this many households.
-  private static final int HOUSEHOLDS_A_PAIR = 64;
+  /// A list with a pair for this many households takes more heap than a bitmap.
+  private static final int HOUSEHOLDS_A_PAIR = 24;
 
   /// And each of its buckets as much as this many pairs more.
   private static final int PAIRS_A_BUCKET = 4;

@@ -1,5 +1,6 @@
 package reach.store.engine.read;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,14 +12,18 @@ import reach.store.record.Longs;
 import reach.store.record.Records;
 import reach.wire.Radix;
 
-/// Reads a snapshot's lists, or its rows, through a [PairCache]. What the cache lacks is read whole
-/// at the view's newest snapshot and kept, and the later changes are then undone. For one thread.
+/// Reads a snapshot's lists, or its rows, through a [PairCache]. What the cache lacks is read whole,
+/// or in whole [Pieces], at the view's newest snapshot and kept, and the later changes are then
+/// undone. For one thread.
 final class CachedReader {
   /// A list this short costs about as much to read whole as in part.
   private static final int SHORT = 256;
 
-  /// A longer one is kept only if at least one part in this many is wanted.
+  /// A longer one is kept whole if at least one part in this many is wanted.
   private static final int MOST_WASTE = 4;
+
+  /// Or else in pieces, if at most this many are wanted. Longer reads would push the samples out.
+  private static final int MOST_PIECES = 4;
 
   /// Some of a batch's lists or rows, in ascending order, and their places in it.
   private static final class Selection {
@@ -47,7 +52,11 @@ final class CachedReader {
   /// @param out has room for their places, and the bitmaps of those that need not be read
   /// @param unkept the places of those that are not for this cache
   void read(int[] majors, MinorRange range, BitSet unkept, PairBuffer out) {
-    Found[] found = cache.read(majors, range, layers.snapshot(), layers.memory(), out);
+    Found[] found = new Found[majors.length];
+    Arrays.fill(found, Found.EXACT);
+    byte[] depths = new byte[majors.length];
+    out.bitmaps.stream().forEach(place -> depths[place] = WantedPieces.NONE);
+    cache.read(majors, depths, range, layers, found, out);
     long[] rest = new long[majors.length];
     int count = 0;
     for (int place = 0; place < majors.length; place++) {
@@ -55,39 +64,50 @@ final class CachedReader {
       count += found[place] == Found.EXACT ? 0 : 1;
     }
     if (count > 0) {
-      readRest(sorted(rest, count), count, found, range, unkept, out);
+      readRest(majors, Arrays.copyOf(sorted(rest, count), count), found, range, unkept, out);
     }
   }
 
+  /// @param rest the majors and places of those that the cache lacks whole, or has only later
   private void readRest(
-      long[] rest, int count, Found[] found, MinorRange range, BitSet unkept, PairBuffer out) {
-    int[] majors = new int[count];
-    Arrays.setAll(majors, i -> (int) (rest[i] >>> 32));
-    int[] lengths = newestLengths(majors);
-    var whole = new Selection();
-    var uncached = new Selection();
-    var newest = new Selection();
-    IntArrayList wholeLengths = new IntArrayList();
-    for (int i = 0; i < count; i++) {
-      int place = (int) rest[i];
-      if (found[place] == Found.NEWEST) {
-        newest.add(rest[i]);
-      } else if (lengths[i] == 0) {
-        out.finish(place, out.size);
-        newest.add(rest[i]);
-      } else if (!unkept.get(place)
-          && lengths[i] <= SHORT + MOST_WASTE * range.share() * lengths[i]
-          && admit(lengths[i])) {
-        whole.add(rest[i]);
-        wholeLengths.add(lengths[i]);
-        newest.add(rest[i]);
-      } else {
-        uncached.add(rest[i]);
+      int[] majors, long[] rest, Found[] found, MinorRange range, BitSet unkept, PairBuffer out) {
+    int[] lengths = newestLengths(rest, majors.length);
+    byte[] depths = new byte[majors.length];
+    Arrays.fill(depths, WantedPieces.NONE);
+    boolean inPieces = false;
+    for (long next : rest) {
+      int place = (int) next;
+      if (found[place] == Found.NOTHING && !unkept.get(place) && !isReadWhole(lengths[place], range)) {
+        int depth = Pieces.depthFor(lengths[place]);
+        depths[place] = Pieces.countIn(range, depth) <= MOST_PIECES ? (byte) depth : WantedPieces.NONE;
+        inPieces |= depths[place] != WantedPieces.NONE;
       }
     }
-    if (!whole.majors.isEmpty()) {
-      readAndKeep(whole, wholeLengths, range, out);
+    if (inPieces) {
+      cache.read(majors, depths, range, layers, found, out);
     }
+    var toKeep = new Int2ObjectArrayMap<Selection>();
+    var uncached = new Selection();
+    var newest = new Selection();
+    for (long next : rest) {
+      int place = (int) next;
+      int depth = !unkept.get(place) && isReadWhole(lengths[place], range) ? 0 : depths[place];
+      if (found[place] == Found.EXACT) {
+        continue;
+      }
+      if (found[place] == Found.NEWEST) {
+        newest.add(next);
+      } else if (lengths[place] == 0) {
+        out.finish(place, out.size);
+        newest.add(next);
+      } else if (depth != WantedPieces.NONE && admit(lengths[place], range, depth)) {
+        toKeep.computeIfAbsent(depth, _ -> new Selection()).add(next);
+        newest.add(next);
+      } else {
+        uncached.add(next);
+      }
+    }
+    toKeep.forEach((depth, selection) -> readAndKeep(selection, depth, lengths, range, out));
     if (!newest.majors.isEmpty() && layers.isBehind()) {
       layers.readUndoing(
           cache.order(), newest.majors.toIntArray(), range, undo -> patch(undo, newest, out));
@@ -98,32 +118,48 @@ final class CachedReader {
     }
   }
 
-  /// The parts of an unfinished snapshot leave no state to count at, so all are then read uncached.
-  private int[] newestLengths(int[] majors) {
-    return layers.memory().isUnfinished()
-        ? Arrays.stream(majors).map(_ -> Integer.MAX_VALUE).toArray()
-        : layers.newestCounts(cache.order()).of(majors);
+  private static boolean isReadWhole(int length, MinorRange range) {
+    return length <= SHORT + MOST_WASTE * range.share() * length;
   }
 
-  /// Takes a list or row out of the allowance, if it fits.
-  private boolean admit(int length) {
-    long cost = (long) length + PairCache.ENTRY_OVERHEAD;
-    boolean fits = cost <= allowance;
+  /// The lengths of some lists or rows, by place. The parts of an unfinished snapshot leave no state
+  /// to count at, so they are then all too long to keep.
+  private int[] newestLengths(long[] majorsAndPlaces, int places) {
+    int[] lengths = new int[places];
+    if (layers.memory().isUnfinished()) {
+      Arrays.fill(lengths, Integer.MAX_VALUE);
+      return lengths;
+    }
+    int[] majors = new int[majorsAndPlaces.length];
+    Arrays.setAll(majors, i -> (int) (majorsAndPlaces[i] >>> 32));
+    int[] counts = layers.newestCounts(cache.order()).of(majors);
+    for (int i = 0; i < counts.length; i++) {
+      lengths[(int) majorsAndPlaces[i]] = counts[i];
+    }
+    return lengths;
+  }
+
+  /// Takes the pieces around a range of a list or row out of the allowance, if they fit.
+  private boolean admit(int length, MinorRange range, int depth) {
+    long cost = Pieces.countIn(range, depth) * ((long) (length >>> depth) + PairCache.ENTRY_OVERHEAD);
+    boolean fits = cost <= allowance && !layers.memory().isUnfinished();
     allowance -= fits ? cost : 0;
     return fits;
   }
 
+  /// @param lengths of the whole lists or rows, by place
   private void readAndKeep(
-      Selection whole, IntArrayList lengths, MinorRange range, PairBuffer out) {
-    int[] majors = whole.majors.toIntArray();
-    int[] places = whole.places.toIntArray();
-    layers.readNewest(cache.order(), majors, pairs -> cut(pairs, whole, out));
-    for (int i = 0; i < places.length; i++) {
-      if (out.length(places[i]) != lengths.getInt(i)) {
+      Selection selection, int depth, int[] lengths, MinorRange range, PairBuffer out) {
+    int[] majors = selection.majors.toIntArray();
+    int[] places = selection.places.toIntArray();
+    MinorRange pieces = Pieces.around(range, depth);
+    layers.readNewest(cache.order(), majors, pieces, pairs -> cut(pairs, selection, out));
+    for (int i = 0; i < places.length && depth == 0; i++) {
+      if (out.length(places[i]) != lengths[places[i]]) {
         throw new Refusal(Reason.DAMAGED, "a list or row is not as long as the tables say");
       }
     }
-    cache.keep(majors, places, out, layers.memory().snapshot());
+    cache.keep(majors, places, out, pieces, depth, layers.memory().snapshot());
     for (int place : places) {
       range.cut(out, place);
     }
@@ -150,7 +186,10 @@ final class CachedReader {
         for (int change = first; change < end; change++) {
           patch.add((int) changes.values[change], MinorRange.WHOLE);
         }
-        patch.apply(out.values, out.starts[place], out.ends[place], out, place);
+        int start = out.size;
+        patch.apply(out.values, out.starts[place], out.ends[place], out);
+        out.starts[place] = start;
+        out.ends[place] = out.size;
       }
       first = end;
     }

@@ -9,9 +9,9 @@ public record Caches(PairCache lists, PairCache rows, BitmapCache bitmaps) {
   /// @param capacity half of all that they may take, in ints
   public static Caches of(IntSupplier capacity) {
     return new Caches(
-        new PairCache(TreeName.LISTS, () -> capacity.getAsInt() / 8 * 7),
-        new PairCache(TreeName.ROWS, () -> capacity.getAsInt() / 8 * 6),
-        new BitmapCache(() -> capacity.getAsInt() / 8 * 3));
+        new PairCache(TreeName.LISTS, capacity),
+        new PairCache(TreeName.ROWS, () -> capacity.getAsInt() / 4 * 3),
+        new BitmapCache(() -> capacity.getAsInt() / 4));
   }
 
   public void clear() {

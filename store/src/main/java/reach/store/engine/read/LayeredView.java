@@ -128,9 +128,9 @@ final class LayeredView {
         });
   }
 
-  /// Reads whole lists or rows at the view's newest snapshot.
-  void readNewest(TreeName order, int[] majors, Consumer<Longs> receiver) {
-    withReader(majors, MinorRange.WHOLE, reader -> receiver.accept(present(reader, order, deltas)));
+  /// Reads them at the view's newest snapshot.
+  void readNewest(TreeName order, int[] majors, MinorRange range, Consumer<Longs> receiver) {
+    withReader(majors, range, reader -> receiver.accept(present(reader, order, deltas)));
   }
 
   /// Reads the changes that lead from the view's newest snapshot back to this one.

@@ -10,7 +10,7 @@ public record MinorRange(int first, int last) {
   static final MinorRange WHOLE = new MinorRange(0, Integer.MAX_VALUE);
 
   /// A walk over minor numbers takes about a cache line at a time.
-  private static final int STRIDE = 16;
+  static final int STRIDE = 16;
 
   /// @param end the bucket after the last, which is above the first
   public static MinorRange ofBuckets(int first, int end) {
@@ -38,35 +38,12 @@ public record MinorRange(int first, int last) {
     return ((minor - first) | (last - minor)) >= 0;
   }
 
-  /// Where it starts among the ascending minor numbers in `[from, to)`.
-  int startIn(int[] minors, int from, int to) {
-    return first == 0 ? from : search(minors, from, to, first);
-  }
-
-  int endIn(int[] minors, int from, int to) {
-    return last == Integer.MAX_VALUE ? to : search(minors, from, to, last + 1);
-  }
-
-  /// Cuts the whole list at a place to it.
+  /// Cuts what a place has of a list to it.
   void cut(PairBuffer lists, int place) {
     int from = lists.starts[place];
-    lists.starts[place] = startIn(lists.values, from, lists.ends[place]);
-    lists.ends[place] = endIn(lists.values, from, lists.ends[place]);
-  }
-
-  /// Where a value would be if the minor numbers in `[from, to)` were evenly spread, as a list's
-  /// nearly are.
-  static int guess(int from, int to, int wanted) {
-    return from + (int) (((long) (to - from) * wanted) >>> 31);
-  }
-
-  /// A walk from the guess stays within a few cache lines, which a bisection would not.
-  private static int search(int[] minors, int from, int to, int wanted) {
-    int at = guess(from, to, wanted);
-    while (at > from && minors[at - 1] >= wanted) {
-      at -= STRIDE;
-    }
-    return advance(minors, Math.max(from, at), to, wanted);
+    int to = lists.ends[place];
+    lists.starts[place] = Pieces.search(Pieces.WHOLE, lists.values, from, to, first);
+    lists.ends[place] = Pieces.search(Pieces.WHOLE, lists.values, from, to, last + 1L);
   }
 
   /// The first index in `[from, to)` whose minor number is at least `wanted`, or else `to`. It is
