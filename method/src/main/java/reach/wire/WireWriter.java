@@ -183,6 +183,11 @@ public final class WireWriter {
     return Integer.BYTES * ((count * width + Integer.SIZE - 1) >>> 5);
   }
 
+  /// Makes room for this many more bytes at once.
+  public void reserve(int bytes) {
+    var _ = room(bytes);
+  }
+
   public int size() {
     return buffer.position();
   }

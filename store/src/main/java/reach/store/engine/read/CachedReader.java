@@ -12,9 +12,9 @@ import reach.store.record.Longs;
 import reach.store.record.Records;
 import reach.wire.Radix;
 
-/// Reads a snapshot's lists, or its rows, through a [PairCache]. What the cache lacks is read whole,
-/// or in whole [Pieces], at the view's newest snapshot and kept, and the later changes are then
-/// undone. For one thread.
+/// Reads a snapshot's lists, or its rows, through a [PairCache]. What the cache lacks is read
+/// whole, or in whole [Pieces], at the view's newest snapshot and kept, and the later changes are
+/// then undone. For one thread.
 final class CachedReader {
   /// A list this short costs about as much to read whole as in part.
   private static final int SHORT = 256;
@@ -77,9 +77,12 @@ final class CachedReader {
     boolean inPieces = false;
     for (long next : rest) {
       int place = (int) next;
-      if (found[place] == Found.NOTHING && !unkept.get(place) && !isReadWhole(lengths[place], range)) {
+      if (found[place] == Found.NOTHING
+          && !unkept.get(place)
+          && !isReadWhole(lengths[place], range)) {
         int depth = Pieces.depthFor(lengths[place]);
-        depths[place] = Pieces.countIn(range, depth) <= MOST_PIECES ? (byte) depth : WantedPieces.NONE;
+        depths[place] =
+            Pieces.countIn(range, depth) <= MOST_PIECES ? (byte) depth : WantedPieces.NONE;
         inPieces |= depths[place] != WantedPieces.NONE;
       }
     }
@@ -122,8 +125,8 @@ final class CachedReader {
     return length <= SHORT + MOST_WASTE * range.share() * length;
   }
 
-  /// The lengths of some lists or rows, by place. The parts of an unfinished snapshot leave no state
-  /// to count at, so they are then all too long to keep.
+  /// The lengths of some lists or rows, by place. The parts of an unfinished snapshot leave no
+  /// state to count at, so they are then all too long to keep.
   private int[] newestLengths(long[] majorsAndPlaces, int places) {
     int[] lengths = new int[places];
     if (layers.memory().isUnfinished()) {
@@ -141,7 +144,8 @@ final class CachedReader {
 
   /// Takes the pieces around a range of a list or row out of the allowance, if they fit.
   private boolean admit(int length, MinorRange range, int depth) {
-    long cost = Pieces.countIn(range, depth) * ((long) (length >>> depth) + PairCache.ENTRY_OVERHEAD);
+    long cost =
+        Pieces.countIn(range, depth) * ((long) (length >>> depth) + PairCache.ENTRY_OVERHEAD);
     boolean fits = cost <= allowance && !layers.memory().isUnfinished();
     allowance -= fits ? cost : 0;
     return fits;

@@ -1,8 +1,8 @@
 package reach.store.engine.read;
 
 /// The depths at which a cache may have [Pieces] of each list, so that a change need be looked for
-/// only there. Lists with the same low bits share a cell, and nothing is removed, so its owner fills
-/// it anew once it is crowded. Not thread-safe.
+/// only there. Lists with the same low bits share a cell, and nothing is removed, so its owner
+/// fills it anew once it is crowded. Not thread-safe.
 final class CutLists {
   private static final int CELLS_A_LIST = 8;
 

@@ -163,7 +163,12 @@ final class PairCache {
   /// @param depths at which to look for each, or [WantedPieces#NONE]
   /// @param found is told of those that it looks for
   void read(
-      int[] majors, byte[] depths, MinorRange range, LayeredView view, Found[] found, PairBuffer out) {
+      int[] majors,
+      byte[] depths,
+      MinorRange range,
+      LayeredView view,
+      Found[] found,
+      PairBuffer out) {
     Memory memory = view.memory();
     long snapshot = view.snapshot();
     catchUp(memory);

@@ -4,9 +4,9 @@ import reach.store.HouseholdNumbers;
 
 /// How the cache cuts a long list, so that a sample costs only its own size to keep and to read.
 ///
-/// The minor numbers are halved again and again, down to single buckets. A *piece* is a node of that
-/// tree, numbered as in a binary heap. A list is cut at one *depth*, which goes by its length, if
-/// little of it is wanted. Otherwise it is [#WHOLE], as a row always is.
+/// The minor numbers are halved again and again, down to single buckets. A *piece* is a node of
+/// that tree, numbered as in a binary heap. A list is cut at one *depth*, which goes by its length,
+/// if little of it is wanted. Otherwise it is [#WHOLE], as a row always is.
 final class Pieces {
   static final int WHOLE = 1;
 
@@ -71,7 +71,8 @@ final class Pieces {
     return from + (int) Math.max(0, Math.min(to - from, place));
   }
 
-  /// Where it is. A walk from the guess stays within a few cache lines, which a bisection would not.
+  /// Where it is. A walk from the guess stays within a few cache lines, which a bisection would
+  /// not.
   static int search(int piece, int[] minors, int from, int to, long wanted) {
     if (wanted <= firstMinor(piece) || wanted > lastMinor(piece)) {
       return wanted <= firstMinor(piece) ? from : to;
