@@ -23,6 +23,9 @@ public final class PairBuffer {
   /// How many of the values are in use.
   public int size;
 
+  /// Whether most of them came from a cache, and so were quick to read.
+  public boolean cached;
+
   /// They make whole longs.
   public static int intsOfABitmap(int households) {
     return (households + Long.SIZE - 1) / Long.SIZE * 2;
@@ -32,6 +35,7 @@ public final class PairBuffer {
   public void clear(int places) {
     size = 0;
     bitmaps.clear();
+    cached = false;
     starts = IntArrays.grow(starts, places, 0);
     ends = IntArrays.grow(ends, places, 0);
   }

@@ -49,6 +49,21 @@ class BatchesTest {
   }
 
   @Test
+  void onlyBatchesThatWereNotCachedStartTheReadingAhead() {
+    List<Runnable> handedOver = new ArrayList<>();
+    var ahead = new Batches.ReadAhead(3, 2, handedOver::add);
+    try (var batches = new Batches(reader, ahead, () -> {})) {
+      for (boolean cached : new boolean[] {true, false, true, true, true, false}) {
+        batches.add((_, out) -> out.cached = cached, _ -> {});
+      }
+      assertThat(handedOver).isEmpty();
+
+      batches.add((_, _) -> {}, _ -> {});
+      assertThat(handedOver).hasSize(1);
+    }
+  }
+
+  @Test
   void anotherThreadsFailureReachesTheCallerAsItIs() {
     var fault = new InternalError("a mapped file is gone");
     try (Batches batches = batches(Thread::startVirtualThread)) {

@@ -57,6 +57,7 @@ final class CachedReader {
     byte[] depths = new byte[majors.length];
     out.bitmaps.stream().forEach(place -> depths[place] = WantedPieces.NONE);
     cache.read(majors, depths, range, layers, found, out);
+    out.cached = true;
     long[] rest = new long[majors.length];
     int count = 0;
     for (int place = 0; place < majors.length; place++) {
@@ -110,6 +111,7 @@ final class CachedReader {
         uncached.add(next);
       }
     }
+    int fromCache = out.size;
     toKeep.forEach((depth, selection) -> readAndKeep(selection, depth, lengths, range, out));
     if (!newest.majors.isEmpty() && layers.isBehind()) {
       layers.readUndoing(
@@ -119,6 +121,7 @@ final class CachedReader {
       layers.read(
           cache.order(), uncached.majors.toIntArray(), range, pairs -> cut(pairs, uncached, out));
     }
+    out.cached = out.size - fromCache <= fromCache;
   }
 
   private static boolean isReadWhole(int length, MinorRange range) {

@@ -106,7 +106,9 @@ final class EntryRing {
     if (head + size > ints.length) {
       evictBelow(lapEnd);
       if (head + size <= capacity) {
-        ints = Arrays.copyOf(ints, Math.clamp(4L * ints.length, head + size, capacity));
+        // A collector may have to move the whole heap for a giant array, so there is only one.
+        long grown = Math.max(4L * ints.length, head + size);
+        ints = Arrays.copyOf(ints, 4 * grown > capacity ? capacity : (int) grown);
       } else {
         ints = size <= ints.length ? ints : Arrays.copyOf(ints, size);
         lapEnd = head;
