@@ -28,6 +28,13 @@ public final class PairBuffer {
     values = IntArrays.grow(values, size + more + SLACK, size);
   }
 
+  /// Appends values that are not yet any place's.
+  public void add(int[] source, int from, int to) {
+    reserve(to - from);
+    System.arraycopy(source, from, values, size, to - from);
+    size += to - from;
+  }
+
   /// Gives a place the values from the [#size] up to a new one.
   public void finish(int place, int end) {
     starts[place] = size;

@@ -107,8 +107,8 @@ public interface SnapshotReader extends AutoCloseable {
   /// As [#readLists], for rows.
   void readRows(int[] households, PairBuffer out);
 
-  /// How many of these segments' lists are in a cache, for choosing how to read.
-  default int cachedLists(int[] segments) {
+  /// How many of these segments' lists have a bucket in a cache, for choosing how to read.
+  default int cachedLists(int[] segments, int bucket) {
     return 0;
   }
 

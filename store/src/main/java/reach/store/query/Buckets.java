@@ -59,6 +59,12 @@ final class Buckets {
     return buckets;
   }
 
+  /// The bucket in the middle of the first range, or any if there is none.
+  static int middleOf(BitSet buckets) {
+    int first = Math.max(0, buckets.nextSetBit(0));
+    return (first + buckets.nextClearBit(first)) / 2;
+  }
+
   static void forEachRange(BitSet buckets, RangeVisitor visitor) {
     for (int first = buckets.nextSetBit(0), end; first >= 0; first = buckets.nextSetBit(end)) {
       end = buckets.nextClearBit(first);

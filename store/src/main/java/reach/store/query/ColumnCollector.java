@@ -28,9 +28,7 @@ final class ColumnCollector implements Scanner.ListVisitor {
 
   @Override
   public void visit(int place, int[] piece, int from, int to) {
-    for (int i = from; i < to; i++) {
-      seen.add(piece[i]);
-    }
+    seen.addIndexes(piece, from, to);
     pairs += to - from;
     if (pairs <= maxWeight) {
       lengths[place] += to - from;

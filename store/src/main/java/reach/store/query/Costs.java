@@ -35,7 +35,8 @@ final class Costs {
   /// @param lists those that are not empty
   /// @param cached the share of those that are in the cache
   record Extent(double lists, double pairs, double cached) {
-    static Extent of(SnapshotReader reader, int[] segments) {
+    /// @param buckets those that may be read
+    static Extent of(SnapshotReader reader, int[] segments, BitSet buckets) {
       IntArrayList sample = new IntArrayList();
       IntArrayList strides = new IntArrayList();
       // Segments often come largest first, so the stride grows only slowly.
@@ -52,7 +53,7 @@ final class Costs {
         filled += Integer.signum(sizes[i]);
         pairs += (double) strides.getInt(i) * sizes[i];
       }
-      int cached = reader.cachedLists(sample.toIntArray());
+      int cached = reader.cachedLists(sample.toIntArray(), Buckets.middleOf(buckets));
       return new Extent(lists, pairs, Math.min(1, (double) cached / Math.max(1, filled)));
     }
 
@@ -67,7 +68,10 @@ final class Costs {
 
   /// @param uses how many rounds will share the cost of reading them, if they can be cached
   static double ofRows(Scanner scanner, HouseholdSet households, double uses) {
-    int size = households.size();
+    return ofRows(scanner, households, households.size(), uses);
+  }
+
+  private static double ofRows(Scanner scanner, HouseholdSet households, int size, double uses) {
     int[] sample = households.everyNth(1 + size / SAMPLED);
     double degree = 0;
     for (int each : scanner.reader.approximateDegrees(sample)) {
@@ -80,9 +84,10 @@ final class Costs {
 
   static boolean rowsAreCheaper(
       Scanner scanner, HouseholdSet households, int[] segments, double uses) {
-    double lists = Extent.of(scanner.reader, segments).costIn(households.buckets.chosen());
+    BitSet buckets = households.buckets.chosen();
+    double lists = Extent.of(scanner.reader, segments, buckets).costIn(buckets);
     // The least that the rows could cost often spares sampling them.
-    return households.size() * CACHED_LOOK_UP <= lists
-        && ofRows(scanner, households, uses) <= lists;
+    int size = households.size();
+    return size * CACHED_LOOK_UP <= lists && ofRows(scanner, households, size, uses) <= lists;
   }
 }

@@ -66,7 +66,7 @@ final class Sketches {
   }
 
   Sketch rows(Question.RowsOf question) {
-    HouseholdSet members = audiences.members(question.audience(), question.arc());
+    HouseholdSet members = audiences.members(question.audience(), question.arc()).copy();
     IntUnaryOperator blockOf = blocks(members, question.guide());
     keepChosen(members, blockOf, question);
     Marker marker = read -> marked(read, blockOf);

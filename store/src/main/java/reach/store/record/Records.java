@@ -58,17 +58,6 @@ public final class Records {
     return mask;
   }
 
-  /// Writes the minor numbers of the first `count` records to `out` from `start`.
-  public static void copyMinors(long[] records, int count, int[] out, int start) {
-    int done = Simd.ENABLED ? VectorRecords.whole(count) : 0;
-    if (done > 0) {
-      VectorRecords.copyMinors(records, done, out, start);
-    }
-    for (int i = done; i < count; i++) {
-      out[start + i] = minor(records[i]);
-    }
-  }
-
   /// Of the numbers that have only a mask's bits, the least that is at least a value, with the
   /// other bits [dropped][Long#compress]. It is one above the highest if there is none.
   public static long ceilingIn(long mask, long value) {

@@ -2,6 +2,7 @@ package reach.store.record;
 
 import static jdk.incubator.vector.VectorOperators.L2I;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.OR;
 
 import jdk.incubator.vector.IntVector;
@@ -32,12 +33,22 @@ final class VectorRecords {
     return any.reduceLanes(OR);
   }
 
-  static void copyMinors(long[] records, int count, int[] out, int start) {
-    for (int i = 0; i < count; i += LANES) {
-      ((IntVector) LongVector.fromArray(LONGS, records, i).convertShape(L2I, INT_FOR_EACH_LONG, 0))
+  /// As [#copyBelow], but it writes their minor numbers. It gives -1 if it meets a removal.
+  static int copyMinorsBelow(long[] records, int from, int to, long limit, int[] out, int start) {
+    int count = 0;
+    for (; from + count + LANES <= to; count += LANES) {
+      LongVector some = LongVector.fromArray(LONGS, records, from + count);
+      if (some.and(Records.REMOVAL).compare(NE, 0).anyTrue()) {
+        return -1;
+      }
+      ((IntVector) some.convertShape(L2I, INT_FOR_EACH_LONG, 0))
           .lanewise(LSHR, 1)
-          .intoArray(out, start + i);
+          .intoArray(out, start + count);
+      if (records[from + count + LANES - 1] >= limit) {
+        return count + some.lt(limit).trueCount();
+      }
     }
+    return count;
   }
 
   /// Copies the ascending records in `[from, to)` that are below a limit, and counts them. It may

@@ -2,8 +2,10 @@ package reach.store.tree;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reach.store.PairBuffer;
 import reach.store.record.Longs;
 import reach.store.record.Merge;
+import reach.store.record.Minors;
 import reach.store.record.Probe;
 import reach.store.record.RecordIndex;
 import reach.store.record.Records;
@@ -16,24 +18,34 @@ public final class RangeReader {
   private static final int MOST_KEPT_RECORDS = 1 << 19;
   private static final int MOST_IN_A_PIECE = 1 << 19;
 
+  /// Changes are inserted one by one if there are this many pairs for each.
+  private static final int FEW_CHANGES = 4;
+
   private final RecordIndex.Search search = new RecordIndex.Search();
   private final RunReader reader = new RunReader();
   private final Probe starts = new Probe();
+
+  /// The sum of all places but the last that had a record.
   private final Longs sum = new Longs();
+
+  /// That place's records. They are mostly far more than all the others.
+  private final Longs last = new Longs();
+
   private final Longs part = new Longs();
   private final Longs spare = new Longs();
   private @Nullable RangeReader pieceReader;
   private long span;
 
-  /// Begins with some ascending major numbers, and the minor ones from `first` to `last`.
-  public void start(int[] majors, int first, int last) {
+  /// Begins with some ascending major numbers, and the minor ones from `first` to `through`.
+  public void start(int[] majors, int first, int through) {
     sum.size = 0;
+    last.size = 0;
     starts.keys.size = 0;
     for (int major : majors) {
       starts.keys.add(Records.of(major, first));
     }
     starts.start();
-    span = 2 * (last + 1L - first);
+    span = 2 * (through + 1L - first);
   }
 
   public void add(RecordIndex index) {
@@ -64,7 +76,7 @@ public final class RangeReader {
   /// Whether its buffers are small enough to keep for another reader.
   public boolean isSmall() {
     return Math.max(sum.values.length + spare.values.length, starts.keys.values.length)
-            + part.values.length
+            + Math.max(part.values.length, last.values.length)
         <= MOST_KEPT_RECORDS;
   }
 
@@ -104,7 +116,7 @@ public final class RangeReader {
   /// Nearly every read fits one piece. That begins with the few changes that are here already,
   /// which spares a copy and a merge of all the pairs.
   private boolean addInOnePiece(List<Partition> touched, RangeReader piece) {
-    if (sum.size > MOST_IN_A_PIECE / 2) {
+    if (sum().size > MOST_IN_A_PIECE / 2) {
       return false;
     }
     startPiece(piece, 0, starts.keys.size, 0, span);
@@ -112,12 +124,14 @@ public final class RangeReader {
     boolean fits = piece.addRuns(touched, MOST_IN_A_PIECE);
     if (fits) {
       sum.exchange(piece.sum);
+      last.exchange(piece.last);
     }
     return fits;
   }
 
   private void startPiece(RangeReader piece, int from, int to, long skip, long width) {
     piece.sum.size = 0;
+    piece.last.size = 0;
     piece.starts.keys.size = 0;
     for (int i = from; i < to; i++) {
       piece.starts.keys.add(starts.keys.values[i] + skip);
@@ -130,7 +144,8 @@ public final class RangeReader {
   private void readInPieces(Tree tree, RangeReader piece, int from, int to, long skip, long width) {
     startPiece(piece, from, to, skip, width);
     if (piece.addRuns(piece.touchedIn(tree), MOST_IN_A_PIECE)) {
-      part.addAll(piece.sum.values, 0, piece.sum.size);
+      Longs records = piece.sum();
+      part.addAll(records.values, 0, records.size);
     } else if (to - from > 1) {
       int middle = (from + to) >>> 1;
       readInPieces(tree, piece, from, middle, skip, width);
@@ -161,10 +176,10 @@ public final class RangeReader {
       part.size = 0;
       for (Partition partition : touched) {
         if (place < partition.runs().size()) {
-          read(partition.runs().get(place), most - sum.size);
+          read(partition.runs().get(place), most - sum.size - last.size);
         }
       }
-      if (part.size > most - sum.size) {
+      if (part.size > most - sum.size - last.size) {
         return false;
       }
       addPart();
@@ -174,6 +189,7 @@ public final class RangeReader {
 
   /// Turns the changes that were added so far into those that undo them.
   public void negate() {
+    addLast();
     for (int i = 0; i < sum.size; i++) {
       sum.values[i] ^= Records.REMOVAL;
     }
@@ -181,16 +197,40 @@ public final class RangeReader {
 
   /// The changes that were added so far. The list is the caller's until the next [#start].
   public Longs sum() {
+    addLast();
     return sum;
   }
 
   /// The pairs that are present, as additions, once every place is added. The list is the caller's
   /// until the next [#start].
   public Longs present() {
+    addLast();
     if ((Records.maskOf(sum.values, sum.size) & Records.REMOVAL) != 0) {
       throw Merge.badSum();
     }
     return sum;
+  }
+
+  /// The same as minor numbers, which it appends to a buffer.
+  ///
+  /// @param places one in the buffer for each major number
+  public void present(PairBuffer out, int[] places) {
+    if (sum.size > last.size / FEW_CHANGES) {
+      addLast();
+      sum.exchange(last);
+    }
+    out.reserve(last.size + sum.size);
+    int offset = out.size;
+    Minors.write(last, sum, out.values, offset);
+    for (int i = 0, pairs = 0, changes = 0; i < starts.keys.size; i++) {
+      long limit = starts.keys.values[i] + span - 1;
+      limit += limit == Records.END ? 0 : 1;
+      pairs = Records.gallop(last.values, pairs, last.size, limit);
+      for (; changes < sum.size && sum.values[changes] < limit; changes++) {
+        offset += Records.sign(sum.values[changes]);
+      }
+      out.finish(places[i], offset + pairs);
+    }
   }
 
   private void read(Run run, int most) {
@@ -209,14 +249,22 @@ public final class RangeReader {
   }
 
   private void addPart() {
+    if (part.size > 0) {
+      addLast();
+      last.exchange(part);
+    }
+  }
+
+  private void addLast() {
     if (sum.size == 0) {
-      sum.exchange(part);
-    } else if (part.size > 0) {
+      sum.exchange(last);
+    } else if (last.size > 0) {
       spare.size = 0;
-      spare.reserve(sum.size + part.size);
+      spare.reserve(sum.size + last.size);
       spare.size =
-          Merge.SUM.merge(sum.values, 0, sum.size, part.values, 0, part.size, spare.values, 0);
+          Merge.SUM.merge(sum.values, 0, sum.size, last.values, 0, last.size, spare.values, 0);
       sum.exchange(spare);
     }
+    last.size = 0;
   }
 }

@@ -1,7 +1,9 @@
 package reach.store.engine.read;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.store.PairBuffer;
@@ -10,15 +12,11 @@ import reach.store.record.Longs;
 import reach.store.record.Records;
 import reach.wire.Radix;
 
-/// Reads a snapshot's lists, or its rows, through a [PairCache]. What the cache lacks is read whole
-/// at the view's newest snapshot and kept, and the later changes are then undone. For one thread.
+/// Reads a snapshot's lists, or its rows, through a [PairCache]. What the cache lacks is read in whole
+/// [Pieces] at the view's newest snapshot and kept, and the later changes are then undone. For one
+/// thread.
 final class CachedReader {
-  /// A list this short costs about as much to read whole as in part.
-  private static final int SHORT = 256;
-
-  /// A longer one is kept only if at least one part in this many is wanted.
-  private static final int MOST_WASTE = 4;
-
+  static final int LONG_READ = Tune.of("long", 1 << 30), SHARE = Tune.of("share", 4);
   /// Some of a batch's lists or rows, in ascending order, and their places in it.
   private static final class Selection {
     final IntArrayList majors = new IntArrayList();
@@ -32,11 +30,14 @@ final class CachedReader {
 
   private final LayeredView layers;
   private final PairCache cache;
+  private final IntUnaryOperator depthOf;
 
   /// How many more pairs this reader may keep.
   private long allowance;
 
-  CachedReader(LayeredView layers, PairCache cache) {
+  /// @param depthOf where to cut a major's list or row. It need not always say the same.
+  CachedReader(LayeredView layers, PairCache cache, IntUnaryOperator depthOf) {
+    this.depthOf = depthOf;
     this.layers = layers;
     this.cache = cache;
     allowance = cache.maxPairsOfAReader();
@@ -45,7 +46,8 @@ final class CachedReader {
   /// @param majors distinct, in any order
   void read(int[] majors, MinorRange range, PairBuffer out) {
     out.clear(majors.length);
-    Found[] found = cache.read(majors, range, layers.snapshot(), layers.memory(), out);
+    byte[] depths = depthsOf(majors);
+    Found[] found = cache.read(majors, depths, range, layers.snapshot(), layers.memory(), out);
     long[] rest = new long[majors.length];
     int count = 0;
     for (int place = 0; place < majors.length; place++) {
@@ -53,44 +55,55 @@ final class CachedReader {
       count += found[place] == Found.EXACT ? 0 : 1;
     }
     if (count > 0) {
-      readRest(sorted(rest, count), count, found, range, out);
+      readRest(sorted(rest, count), count, found, depths, range, out);
     }
   }
 
-  private void readRest(long[] rest, int count, Found[] found, MinorRange range, PairBuffer out) {
+  /// How many of them have the piece with a minor number in the cache.
+  int countKept(int[] majors, int minor) {
+    return cache.countKept(majors, depthsOf(majors), minor);
+  }
+
+  private byte[] depthsOf(int[] majors) {
+    byte[] depths = new byte[majors.length];
+    for (int place = 0; place < majors.length; place++) {
+      depths[place] = (byte) depthOf.applyAsInt(majors[place]);
+    }
+    return depths;
+  }
+
+  private void readRest(
+      long[] rest, int count, Found[] found, byte[] depths, MinorRange range, PairBuffer out) {
     int[] majors = new int[count];
     Arrays.setAll(majors, i -> (int) (rest[i] >>> 32));
     int[] lengths = newestLengths(majors);
-    var whole = new Selection();
+    int[] lengthsByPlace = new int[found.length];
+    var toKeep = new Int2ObjectArrayMap<Selection>();
     var uncached = new Selection();
     var newest = new Selection();
-    IntArrayList wholeLengths = new IntArrayList();
     for (int i = 0; i < count; i++) {
       int place = (int) rest[i];
+      lengthsByPlace[place] = lengths[i];
       if (found[place] == Found.NEWEST) {
         newest.add(rest[i]);
       } else if (lengths[i] == 0) {
         out.finish(place, out.size);
         newest.add(rest[i]);
-      } else if (lengths[i] <= SHORT + MOST_WASTE * range.share() * lengths[i]
-          && admit(lengths[i])) {
-        whole.add(rest[i]);
-        wholeLengths.add(lengths[i]);
+      } else if (admit(lengths[i], range, depths[place])) {
+        toKeep.computeIfAbsent(depths[place], _ -> new Selection()).add(rest[i]);
         newest.add(rest[i]);
       } else {
         uncached.add(rest[i]);
       }
     }
-    if (!whole.majors.isEmpty()) {
-      readAndKeep(whole, wholeLengths, range, out);
-    }
+    toKeep.forEach((depth, lists) -> readAndKeep(lists, depth, lengthsByPlace, range, out));
     if (!newest.majors.isEmpty() && layers.isBehind()) {
       layers.readUndoing(
           cache.order(), newest.majors.toIntArray(), range, undo -> patch(undo, newest, out));
     }
     if (!uncached.majors.isEmpty()) {
       layers.read(
-          cache.order(), uncached.majors.toIntArray(), range, pairs -> cut(pairs, uncached, out));
+          cache.order(), uncached.majors.toIntArray(), range, pairs -> pairs.present(out, uncached.places.elements()));
     }
   }
 
@@ -101,40 +114,32 @@ final class CachedReader {
         : layers.newestCounts(cache.order()).of(majors);
   }
 
-  /// Takes a list or row out of the allowance, if it fits.
-  private boolean admit(int length) {
-    long cost = (long) length + PairCache.ENTRY_OVERHEAD;
-    boolean fits = cost <= allowance;
+  /// Takes the pieces around a range of a list or row out of the allowance, if they fit.
+  private boolean admit(int length, MinorRange range, int depth) {
+    long cost = Pieces.countIn(range, depth) * ((long) (length >>> depth) + PairCache.ENTRY_OVERHEAD);
+    if (cost > LONG_READ && range.share() < 1.0 / SHARE) {
+      return false;
+    }
+    boolean fits = cost <= allowance && !layers.memory().isUnfinished();
     allowance -= fits ? cost : 0;
     return fits;
   }
 
+  /// @param lengths of the whole lists or rows, by place
   private void readAndKeep(
-      Selection whole, IntArrayList lengths, MinorRange range, PairBuffer out) {
-    int[] majors = whole.majors.toIntArray();
-    int[] places = whole.places.toIntArray();
-    layers.readNewest(cache.order(), majors, pairs -> cut(pairs, whole, out));
-    for (int i = 0; i < places.length; i++) {
-      if (out.length(places[i]) != lengths.getInt(i)) {
+      Selection selection, int depth, int[] lengths, MinorRange range, PairBuffer out) {
+    int[] majors = selection.majors.toIntArray();
+    int[] places = selection.places.toIntArray();
+    MinorRange pieces = Pieces.around(range, depth);
+    layers.readNewest(cache.order(), majors, pieces, pairs -> pairs.present(out, places));
+    for (int i = 0; i < places.length && pieces.equals(MinorRange.WHOLE); i++) {
+      if (out.length(places[i]) != lengths[places[i]]) {
         throw new Refusal(Reason.DAMAGED, "a list or row is not as long as the tables say");
       }
     }
-    cache.keep(majors, places, out, layers.memory().snapshot());
-    for (int place : places) {
-      int from = out.starts[place];
-      out.starts[place] = range.startIn(out.values, from, out.ends[place]);
-      out.ends[place] = range.endIn(out.values, from, out.ends[place]);
-    }
-  }
-
-  /// Cuts ascending records into their lists or rows.
-  private static void cut(Longs pairs, Selection selection, PairBuffer out) {
-    out.reserve(pairs.size);
-    int offset = out.size;
-    Records.copyMinors(pairs.values, pairs.size, out.values, offset);
-    for (int i = 0, end = 0; i < selection.majors.size(); i++) {
-      end = endOf(selection.majors.getInt(i), pairs, end);
-      out.finish(selection.places.getInt(i), offset + end);
+    cache.keep(majors, places, out, pieces, depth, layers.memory().snapshot());
+    for (int i = 0; i < places.length && !pieces.equals(range); i++) {
+      range.trim(out, places[i]);
     }
   }
 
@@ -148,7 +153,10 @@ final class CachedReader {
         for (int change = first; change < end; change++) {
           patch.add((int) changes.values[change], MinorRange.WHOLE);
         }
-        patch.apply(out.values, out.starts[place], out.ends[place], out, place);
+        int start = out.size;
+        patch.apply(out.values, out.starts[place], out.ends[place], out);
+        out.starts[place] = start;
+        out.ends[place] = out.size;
       }
       first = end;
     }

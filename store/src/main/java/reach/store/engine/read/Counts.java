@@ -2,7 +2,6 @@ package reach.store.engine.read;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import reach.store.engine.state.Delta;
 import reach.store.engine.state.Flushed;
 import reach.store.engine.state.Layer;
@@ -23,6 +22,11 @@ final class Counts {
 
   private static final int LARGEST_MERGE = 1 << 18;
 
+  /// A search takes as long as passing over this many records.
+  private static final int RECORDS_PER_SEARCH = 16;
+
+  private static final int FEWEST_PASSED = 32;
+
   /// Later changes in memory. It remembers where it was last asked, as questions often ascend.
   private static final class Cursor {
     final RecordIndex index;
@@ -34,12 +38,23 @@ final class Counts {
       records = index.records();
     }
 
-    int sum(int major) {
+    private void seek(int major) {
       long from = Records.of(major, 0);
       at =
           at > 0 && records[at - 1] >= from
               ? Records.search(records, 0, at, from)
               : Records.gallop(records, at, records.length, from);
+    }
+
+    /// Goes to the lowest of some majors, and says whether at most so many records have any from
+    /// there to the highest.
+    boolean hasFew(int lowest, int highest, int most) {
+      seek(lowest);
+      return records.length - at <= most || Records.major(records[at + most]) > highest;
+    }
+
+    int sum(int major) {
+      seek(major);
       int sum = 0;
       for (; at < records.length && Records.major(records[at]) == major; at++) {
         sum += Records.sign(records[at]);
@@ -103,9 +118,8 @@ final class Counts {
     while ((count = tables.count(sizes, major, seen)) < 0) {
       catchUp();
     }
-    if (inMemory.size() > 1 && unmerged > 0 && (searches += inMemory.size()) > unmerged) {
-      merge();
-    }
+    searches += inMemory.size();
+    mergeIfRepaid();
     for (int i = 0; i < inMemory.size(); i++) {
       count -= inMemory.get(i).sum(major);
     }
@@ -117,53 +131,33 @@ final class Counts {
 
   /// Many counts, at a fraction of the cost of each alone.
   int[] of(int[] majors) {
-    long records = 0;
-    for (Cursor later : inMemory) {
-      records += later.records.length;
-    }
-    Optional<DegreeWindow> window =
-        sizes || inMemory.isEmpty()
-            ? Optional.empty()
-            : DegreeWindow.over(majors, inMemory.size(), records);
-    return window.isPresent() ? byPassing(majors, window.get()) : bySearching(majors);
-  }
-
-  private int[] byPassing(int[] households, DegreeWindow window) {
-    int[] counts = new int[households.length];
-    int passed = 0;
-    for (int first = 0; first < households.length; first += STAGE) {
-      int count = Math.min(STAGE, households.length - first);
-      readNewest(households, first, count, counts);
-      for (; passed < inMemory.size(); passed++) {
-        window.add(inMemory.get(passed).records);
-      }
-      for (int i = first; i < first + count; i++) {
-        counts[i] -= window.sumOf(households[i]);
-      }
-      takeBackRuns(households, first, count, counts);
-    }
-    return counts;
-  }
-
-  private int[] bySearching(int[] majors) {
     int[] counts = new int[majors.length];
-    for (int first = 0; first < majors.length; first += STAGE) {
-      int count = Math.min(STAGE, majors.length - first);
+    for (int first = 0; first < majors.length; first += MajorFinder.MOST) {
+      int count = Math.min(MajorFinder.MOST, majors.length - first);
       readNewest(majors, first, count, counts);
-      for (int i = 0; i < count; i++) {
-        search.wanted[i] = Records.of(majors[first + i], 0);
-      }
-      if (inMemory.size() > 1
-          && unmerged > 0
-          && (searches += (long) count * inMemory.size()) > unmerged) {
-        merge();
-      }
-      for (Cursor later : inMemory) {
-        takeBack(later.index, count, counts, first);
-      }
+      mergeIfRepaid();
+      takeBackMemory(majors, first, count, counts);
       takeBackRuns(majors, first, count, counts);
     }
     return counts;
+  }
+
+  private void takeBackMemory(int[] majors, int first, int count, int[] counts) {
+    int end = first + count;
+    boolean passable =
+        !inMemory.isEmpty() && count >= FEWEST_PASSED && MajorFinder.ascend(majors, first, end);
+    MajorFinder finder = null;
+    for (Cursor later : inMemory) {
+      if (passable && later.hasFew(majors[first], majors[end - 1], RECORDS_PER_SEARCH * count)) {
+        finder = finder == null ? new MajorFinder(majors, first, end) : finder;
+        later.at = finder.takeBack(later.records, later.at, counts);
+      } else {
+        searches += count;
+        for (int from = first; from < end; from += STAGE) {
+          takeBack(later.index, majors, from, Math.min(STAGE, end - from), counts);
+        }
+      }
+    }
   }
 
   private void takeBackRuns(int[] majors, int first, int count, int[] counts) {
@@ -182,8 +176,11 @@ final class Counts {
   }
 
   /// Takes some later changes out of the stage's counts.
-  private void takeBack(RecordIndex later, int count, int[] counts, int first) {
+  private void takeBack(RecordIndex later, int[] majors, int first, int count, int[] counts) {
     long[] records = later.records();
+    for (int i = 0; i < count; i++) {
+      search.wanted[i] = Records.of(majors[first + i], 0);
+    }
     later.search(search, count);
     int filled = search.selectFilled(records, count, Records.of(1, 0));
     for (int next = 0; next < filled; next++) {
@@ -209,6 +206,12 @@ final class Counts {
   private void add(RecordIndex index) {
     inMemory.add(new Cursor(index));
     unmerged += index.records().length;
+  }
+
+  private void mergeIfRepaid() {
+    if (inMemory.size() > 1 && unmerged > 0 && searches > unmerged) {
+      merge();
+    }
   }
 
   /// Merges neighbours in rounds, so that many questions search few arrays.

@@ -3,6 +3,7 @@ package reach.store.engine.read;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import reach.store.HouseholdNumbers;
 
 /// Entries of ints, found by a key that is not negative. They are written round and round one
@@ -82,6 +83,15 @@ final class EntryRing {
     for (int i = 0; i < count; i++) {
       starts[i] = starts[i] == 0 ? NONE : find(keys[i]);
     }
+  }
+
+  /// Where each entry starts.
+  IntStream entries() {
+    return Arrays.stream(cells).filter(cell -> cell != 0).mapToInt(cell -> (int) cell);
+  }
+
+  int keyOf(int entry) {
+    return ints[entry];
   }
 
   int sizeOf(int entry) {

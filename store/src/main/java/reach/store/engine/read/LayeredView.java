@@ -18,7 +18,7 @@ import reach.store.tree.TreeName;
 /// A snapshot as a sum of the layers of a view that may be newer. It leaves out the memtables'
 /// deltas that are wholly later, and undoes the other later changes. For one thread.
 ///
-/// A read gives ascending records to a receiver, which may overwrite them until it returns.
+/// What a read gives to a receiver is that one's to use and overwrite, until it returns.
 final class LayeredView {
   /// A reader lasts for one request, which is too short to repay growing these buffers.
   private static final ThreadLocal<RangeReader> RANGES = ThreadLocal.withInitial(RangeReader::new);
@@ -117,20 +117,27 @@ final class LayeredView {
   }
 
   /// Reads the pairs of ascending majors at the snapshot.
-  void read(TreeName order, int[] majors, MinorRange range, Consumer<Longs> receiver) {
+  void read(TreeName order, int[] majors, MinorRange range, Consumer<RangeReader> receiver) {
     withReader(
         majors,
         range,
         reader -> {
           undone().forEach(layer -> layer.addTo(reader, order));
           reader.negate();
-          receiver.accept(present(reader, order, deltas.subList(0, begun)));
+          addStored(reader, order, deltas.subList(0, begun));
+          receiver.accept(reader);
         });
   }
 
-  /// Reads whole lists or rows at the view's newest snapshot.
-  void readNewest(TreeName order, int[] majors, Consumer<Longs> receiver) {
-    withReader(majors, MinorRange.WHOLE, reader -> receiver.accept(present(reader, order, deltas)));
+  /// Reads them at the view's newest snapshot.
+  void readNewest(TreeName order, int[] majors, MinorRange range, Consumer<RangeReader> receiver) {
+    withReader(
+        majors,
+        range,
+        reader -> {
+          addStored(reader, order, deltas);
+          receiver.accept(reader);
+        });
   }
 
   /// Reads the changes that lead from the view's newest snapshot back to this one.
@@ -145,10 +152,9 @@ final class LayeredView {
         });
   }
 
-  private Longs present(RangeReader reader, TreeName order, List<Delta> inMemory) {
+  private void addStored(RangeReader reader, TreeName order, List<Delta> inMemory) {
     inMemory.reversed().forEach(delta -> delta.addTo(reader, order));
     reader.add(view.index().tree(order));
-    return reader.present();
   }
 
   private static void withReader(int[] majors, MinorRange range, Consumer<RangeReader> work) {

@@ -3,13 +3,14 @@ package reach.store.engine.read;
 import static reach.store.HouseholdNumbers.BUCKETS;
 
 import reach.store.HouseholdNumbers;
+import reach.store.PairBuffer;
 
 /// The part of each list or row that is read: its minor numbers from `first` through `last`.
 public record MinorRange(int first, int last) {
   static final MinorRange WHOLE = new MinorRange(0, Integer.MAX_VALUE);
 
   /// A walk over minor numbers takes about a cache line at a time.
-  private static final int STRIDE = 16;
+  static final int STRIDE = 16;
 
   /// @param end the bucket after the last, which is above the first
   public static MinorRange ofBuckets(int first, int end) {
@@ -29,28 +30,19 @@ public record MinorRange(int first, int last) {
     return ((minor - first) | (last - minor)) >= 0;
   }
 
-  /// Where it starts among the ascending minor numbers in `[from, to)`.
-  int startIn(int[] minors, int from, int to) {
-    return first == 0 ? from : search(minors, from, to, first);
-  }
-
-  int endIn(int[] minors, int from, int to) {
-    return last == Integer.MAX_VALUE ? to : search(minors, from, to, last + 1);
-  }
-
-  /// Where a value would be if the minor numbers in `[from, to)` were evenly spread, as a list's
-  /// nearly are.
-  static int guess(int from, int to, int wanted) {
-    return from + (int) (((long) (to - from) * wanted) >>> 31);
-  }
-
-  /// A walk from the guess stays within a few cache lines, which a bisection would not.
-  private static int search(int[] minors, int from, int to, int wanted) {
-    int at = guess(from, to, wanted);
-    while (at > from && minors[at - 1] >= wanted) {
-      at -= STRIDE;
+  /// Cuts a place's list to it. That is quick if little is left out.
+  void trim(PairBuffer lists, int place) {
+    int from = advance(lists.values, lists.starts[place], lists.ends[place], first);
+    int to = lists.ends[place];
+    if (last < Integer.MAX_VALUE) {
+      int near = to;
+      while (near > from && lists.values[near - 1] > last) {
+        near -= STRIDE;
+      }
+      to = advance(lists.values, Math.max(from, near), to, last + 1);
     }
-    return advance(minors, Math.max(from, at), to, wanted);
+    lists.starts[place] = from;
+    lists.ends[place] = to;
   }
 
   /// The first index in `[from, to)` whose minor number is at least `wanted`, or else `to`. It is

@@ -4,6 +4,7 @@ import static reach.store.engine.read.EntryRing.NONE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
@@ -15,13 +16,14 @@ import reach.store.engine.state.Recent;
 import reach.store.record.Records;
 import reach.store.tree.TreeName;
 
-/// One store's lists, or its rows, that were read last: whole, decoded, and good for many snapshots.
-/// Thread-safe.
+/// The [pieces][Pieces] of one store's lists, or its rows, that were read last: decoded, and good for
+/// many snapshots. Thread-safe.
 ///
 /// An entry has the minor numbers at one snapshot, its *base*, and a log of the changes around it. A
-/// reader patches them with the changes between the base and its own snapshot, in either direction.
-/// Readers also bring the logs up to date, so a store that nobody reads pays nothing. An entry whose
-/// log overflows has not been read for long, and is dropped.
+/// reader patches them with the changes between the base and its own snapshot, in either direction,
+/// and makes the result the base if those were many. Readers also bring the logs up to date, so a
+/// store that nobody reads pays nothing. An entry whose log overflows has not been read for long,
+/// and is dropped.
 ///
 ///     header  the ring's, and then the fields below
 ///     log     two ints a change, oldest first: its snapshot, and the low half of its record
@@ -34,12 +36,16 @@ final class PairCache {
   enum Found {
     /// It is in the buffer at the reader's snapshot.
     EXACT,
-    /// The log does not reach back so far, and it is in the buffer at the view's newest snapshot.
+    /// Some log does not reach back so far, and it is in the buffer at the view's newest snapshot.
     NEWEST,
     NOTHING
   }
 
-  private static final int LENGTH = EntryRing.HEADER;
+  /// A piece that a reader has patched whole, and where its buffer has the result.
+  private record Patched(int major, int piece, int snapshot, int from, int to) {}
+
+  private static final int PIECE = EntryRing.HEADER;
+  private static final int LENGTH = PIECE + 1;
   private static final int CHANGES = LENGTH + 1;
 
   /// How many of the log's changes the base has.
@@ -61,10 +67,15 @@ final class PairCache {
 
   private static final int LONGEST_DISTANCE = 1 << 30;
 
+  /// Patching in a change takes as long as writing back this many minor numbers.
+  private static final int MINORS_PER_CHANGE = Tune.of("perchange", 128);
+  private static final int MOST_TOUCHED = Tune.of("touched", 10000);
+
   private final TreeName order;
   private final IntSupplier capacity;
   private final StampedLock lock = new StampedLock();
   private final EntryRing ring = new EntryRing();
+  private final CutLists cutLists = new CutLists();
 
   /// The logs have every change through this snapshot.
   private volatile long through;
@@ -73,6 +84,9 @@ final class PairCache {
   private Recent recent = Recent.since(0);
 
   private long origin;
+
+  /// How often it has been emptied.
+  private long clearings;
 
   /// Keeps the loads that only warm the processor's cache from being optimised away.
   @SuppressWarnings("UnusedVariable")
@@ -96,17 +110,23 @@ final class PairCache {
   /// For when pairs have come without a new snapshot.
   void clear() {
     long stamp = lock.writeLock();
-    ring.clear();
+    dropAll();
     lock.unlockWrite(stamp);
   }
 
-  int countKept(int[] majors) {
+  private void dropAll() {
+    ring.clear();
+    cutLists.clear();
+    clearings++;
+  }
+
+  /// How many of the lists or rows have an entry that holds a minor number.
+  int countKept(int[] majors, byte[] depths, int minor) {
+    var wanted = new WantedPieces(majors, depths, new MinorRange(minor, minor));
     long stamp = lock.readLock();
     try {
-      int[] entries = new int[majors.length];
-      ring.findAll(majors, majors.length, entries);
       int kept = 0;
-      for (int entry : entries) {
+      for (int entry : entriesOf(wanted)) {
         kept += entry == NONE ? 0 : 1;
       }
       return kept;
@@ -115,41 +135,84 @@ final class PairCache {
     }
   }
 
-  /// Puts a range of each list or row that is kept in the buffer, at its place in `majors`.
+  /// Some may be entries of other pieces that have the same key.
+  private int[] entriesOf(WantedPieces wanted) {
+    int[] entries = new int[wanted.keys.length];
+    ring.findAll(wanted.keys, entries.length, entries);
+    return entries;
+  }
+
+  private int find(int major, int piece) {
+    int entry = ring.find(Pieces.key(major, piece));
+    return entry != NONE && ring.ints[entry + PIECE] == piece ? entry : NONE;
+  }
+
+  /// Puts a range of each list or row that has all of it here in the buffer, at its place in
+  /// `majors`.
   ///
   /// @param memory that of the reader's view
-  Found[] read(int[] majors, MinorRange range, long snapshot, Memory memory, PairBuffer out) {
+  Found[] read(
+      int[] majors, byte[] depths, MinorRange range, long snapshot, Memory memory, PairBuffer out) {
     catchUp(memory);
+    var wanted = new WantedPieces(majors, depths, range);
     Found[] found = new Found[majors.length];
-    IntArrayList stale = new IntArrayList();
-    int[] entries = new int[majors.length];
+    List<Patched> patched = new ArrayList<>();
     var patch = new Patch();
+    long clearingsBefore;
     long stamp = lock.readLock();
     try {
-      ring.findAll(majors, majors.length, entries);
-      int[] ints = ring.ints;
-      for (int i = 0; i < majors.length; i++) {
-        if (i % STAGE == 0) {
-          warm(entries, i, Math.min(majors.length, i + STAGE), range);
+      clearingsBefore = clearings;
+      int[] entries = entriesOf(wanted);
+      for (int place = 0, warmed = 0; place < majors.length; place++) {
+        int first = wanted.starts[place];
+        int end = wanted.starts[place + 1];
+        if (end > warmed) {
+          int from = warmed;
+          warmed = Math.min(entries.length, Math.max(end, from + STAGE));
+          warm(entries, from, warmed, range);
         }
-        int entry = entries[i];
-        if (entry == NONE || memory.snapshot() - origin < ints[entry + OLDEST]) {
-          found[i] = Found.NOTHING;
+        long oldest = oldestOfAll(entries, wanted.pieces, first, end);
+        if (memory.snapshot() < oldest) {
+          found[place] = Found.NOTHING;
           continue;
         }
-        found[i] = snapshot - origin >= ints[entry + OLDEST] ? Found.EXACT : Found.NEWEST;
-        int at = (int) ((found[i] == Found.EXACT ? snapshot : memory.snapshot()) - origin);
-        if (copy(entry, at, range, patch, out, i)) {
-          stale.add(majors[i]);
+        found[place] = snapshot >= oldest ? Found.EXACT : Found.NEWEST;
+        int at = (int) ((snapshot >= oldest ? snapshot : memory.snapshot()) - origin);
+        for (int i = first; i < end; i++) {
+          int start = out.size;
+          int piece = wanted.pieces[i];
+          int last;
+          if (copy(entries[i], at, range, patch, out)) {
+            patched.add(new Patched(majors[place], piece, at, start, out.size));
+            last = Pieces.search(piece, out.values, start, out.size, range.last() + 1L);
+            start = Pieces.search(piece, out.values, start, out.size, range.first());
+          } else {
+            last = out.size;
+          }
+          out.starts[place] = i == first ? start : out.starts[place];
+          out.ends[place] = last;
         }
       }
     } finally {
       lock.unlockRead(stamp);
     }
-    if (!stale.isEmpty()) {
-      rebase(stale);
+    if (!patched.isEmpty()) {
+      rebase(patched, out.values, clearingsBefore);
     }
     return found;
+  }
+
+  /// The oldest snapshot that some entries can all give, or a number above any if one is missing.
+  private long oldestOfAll(int[] entries, int[] pieces, int from, int to) {
+    int[] ints = ring.ints;
+    int oldest = 0;
+    for (int i = from; i < to; i++) {
+      if (entries[i] == NONE || ints[entries[i] + PIECE] != pieces[i]) {
+        return Long.MAX_VALUE;
+      }
+      oldest = Math.max(oldest, ints[entries[i] + OLDEST]);
+    }
+    return origin + oldest;
   }
 
   /// Overlaps the cache misses of several entries: first for the headers, and then for the logs and
@@ -158,52 +221,52 @@ final class PairCache {
     int[] ints = ring.ints;
     int sum = 0;
     for (int i = from; i < to; i++) {
-      sum += entries[i] == NONE ? 0 : ints[entries[i]] + ints[entries[i] + LOG];
+      int entry = Math.max(0, entries[i]);
+      sum += entry + LOG < ints.length ? ints[entry] + ints[entry + LOG] : 0;
     }
     for (int i = from; i < to; i++) {
       int entry = entries[i];
       if (entry != NONE) {
+        int piece = ints[entry + PIECE];
         int end = entry + ring.sizeOf(entry);
         int start = end - ints[entry + LENGTH];
-        // A guess is out by about half the root of the length.
-        int margin = LINE / 2 + (int) Math.sqrt(end - start) / 2;
-        sum += touch(Math.max(entry, endOfBase(entry) - LINE), endOfLog(entry));
-        sum +=
-            touch(
-                Math.max(start, MinorRange.guess(start, end, range.first()) - margin),
-                Math.min(end, MinorRange.guess(start, end, range.last()) + margin));
+        int first = Math.max(start, Pieces.guess(piece, start, end, range.first()) - LINE / 2);
+        int last = Math.min(end, Pieces.guess(piece, start, end, range.last() + 1L) + LINE / 2);
+        sum += ints[endOfLog(entry) - 1] + ints[last - 1];
+        last = Math.min(last, first + MOST_TOUCHED);
+        for (int at = first; at < last; at += LINE) {
+          sum += ints[at];
+        }
       }
     }
     touched += sum;
   }
 
-  private int touch(int from, int to) {
-    int[] ints = ring.ints;
-    int sum = ints[to - 1];
-    for (int at = from; at < to; at += LINE) {
-      sum += ints[at];
-    }
-    return sum;
-  }
-
-  /// Puts an entry's range at a snapshot in a buffer, and says whether it is due for a new base.
-  private boolean copy(
-      int entry, int at, MinorRange range, Patch patch, PairBuffer out, int place) {
+  /// Appends an entry's range at a snapshot to a buffer. If it is due for a new base, this appends
+  /// all of it, and returns true.
+  private boolean copy(int entry, int at, MinorRange range, Patch patch, PairBuffer out) {
     int[] ints = ring.ints;
     int base = endOfBase(entry);
-    patch.start(ints[entry + CHANGES]);
-    int redone = base;
-    for (int end = endOfLog(entry); redone < end && ints[redone] <= at; redone += 2) {
-      patch.add(ints[redone + 1], range);
-    }
-    for (int undone = base; undone > entry + LOG && ints[undone - 2] > at; undone -= 2) {
-      patch.add(ints[undone - 1] ^ (int) Records.REMOVAL, range);
-    }
+    int moved = endOfLog(entry, at);
     int length = ints[entry + LENGTH];
+    boolean due =
+        moved - base > 2 * (length / MINORS_PER_CHANGE) || roomIn(entry) < slackFor(length) / 2;
+    MinorRange part = due ? MinorRange.WHOLE : range;
+    int piece = ints[entry + PIECE];
     int end = entry + ring.sizeOf(entry);
-    int first = range.startIn(ints, end - length, end);
-    patch.apply(ints, first, range.endIn(ints, end - length, end), out, place);
-    return roomIn(entry) < slackFor(length) / 2 || redone - base > 16 + length / 16;
+    int from = Pieces.search(piece, ints, end - length, end, part.first());
+    int to = Pieces.search(piece, ints, end - length, end, part.last() + 1L);
+    if (moved == base) {
+      out.add(ints, from, to);
+      return due;
+    }
+    patch.start(Math.abs(moved - base) / 2);
+    int sign = moved < base ? (int) Records.REMOVAL : 0;
+    for (int i = Math.min(base, moved); i < Math.max(base, moved); i += 2) {
+      patch.add(ints[i + 1] ^ sign, part);
+    }
+    patch.apply(ints, from, to, out);
+    return due;
   }
 
   /// Where the changes that an entry's base has end.
@@ -235,23 +298,26 @@ final class PairCache {
     return LEAST_SLACK + length / 4;
   }
 
-  /// Moves entries' bases to the newest snapshot, and drops the changes that are no longer recent.
-  private void rebase(IntArrayList majors) {
-    var minors = new PairBuffer();
-    var patch = new Patch();
+  /// Makes what a reader has patched the entries' bases. An entry that is short of room also drops
+  /// the changes that are no longer recent, and moves if that is not enough.
+  private void rebase(List<Patched> patched, int[] minors, long clearingsBefore) {
     int limit = capacity.getAsInt();
     long stamp = lock.writeLock();
     try {
-      int newest = (int) (through - origin);
-      for (int i = 0; i < majors.size(); i++) {
-        int entry = ring.find(majors.getInt(i));
-        if (entry != NONE) {
-          minors.clear(1);
-          boolean _ = copy(entry, newest, MinorRange.WHOLE, patch, minors, 0);
-          int oldest = (int) Math.max(ring.ints[entry + OLDEST], recent.after() - origin);
-          int[] log =
-              Arrays.copyOfRange(ring.ints, endOfLog(entry, oldest), endOfLog(entry, newest));
-          write(majors.getInt(i), minors, 0, newest, oldest, log, limit);
+      for (int i = 0; i < patched.size() && clearings == clearingsBefore; i++) {
+        Patched next = patched.get(i);
+        int entry = find(next.major, next.piece);
+        if (entry == NONE || ring.ints[entry + OLDEST] > next.snapshot) {
+          continue;
+        }
+        int length = next.to - next.from;
+        if (roomIn(entry) + ring.ints[entry + LENGTH] - length >= slackFor(length) / 2) {
+          setBase(entry, next, minors);
+        } else {
+          int oldest =
+              Math.clamp(recent.after() - origin, ring.ints[entry + OLDEST], next.snapshot);
+          int[] log = Arrays.copyOfRange(ring.ints, endOfLog(entry, oldest), endOfLog(entry));
+          write(next, minors, oldest, log, limit);
         }
       }
     } finally {
@@ -259,11 +325,22 @@ final class PairCache {
     }
   }
 
-  /// Keeps whole lists or rows that were read at a view's newest snapshot.
+  private void setBase(int entry, Patched base, int[] minors) {
+    int length = base.to - base.from;
+    ring.ints[entry + LENGTH] = length;
+    ring.ints[entry + IN_BASE] = (endOfLog(entry, base.snapshot) - entry - LOG) / 2;
+    System.arraycopy(minors, base.from, ring.ints, entry + ring.sizeOf(entry) - length, length);
+  }
+
+  /// Keeps lists or rows that were read at a view's newest snapshot.
   ///
   /// @param places where the buffer has each
-  void keep(int[] majors, int[] places, PairBuffer pairs, long snapshot) {
+  /// @param range what was read of each, which is whole pieces of this depth
+  void keep(
+      int[] majors, int[] places, PairBuffer pairs, MinorRange range, int depth, long snapshot) {
     int limit = capacity.getAsInt();
+    int firstPiece = Pieces.holding(range.first(), depth);
+    int lastPiece = Pieces.holding(range.last(), depth);
     long stamp = lock.writeLock();
     try {
       if (snapshot < Math.max(origin, recent.after())) {
@@ -271,17 +348,15 @@ final class PairCache {
       }
       int base = (int) (snapshot - origin);
       List<Delta> since = recent.between(snapshot, through);
-      IntArrayList log = new IntArrayList();
-      int[] kept = new int[majors.length];
-      ring.findAll(majors, majors.length, kept);
       for (int i = 0; i < majors.length; i++) {
-        if (kept[i] == NONE) {
-          log.clear();
-          for (Delta delta : since) {
-            addChanges(delta, majors[i], log);
+        int from = pairs.starts[places[i]];
+        for (int piece = firstPiece, to; piece <= lastPiece; piece++, from = to) {
+          to = pairs.ends[places[i]];
+          to = piece == lastPiece ? to : endOfPiece(piece, pairs.values, from, to);
+          if (find(majors[i], piece) == NONE) {
+            var read = new Patched(majors[i], piece, base, from, to);
+            write(read, pairs.values, base, changesTo(majors[i], piece, since), limit);
           }
-          int[] changes = log.isEmpty() ? IntArrays.EMPTY_ARRAY : log.toIntArray();
-          write(majors[i], pairs, places[i], base, base, changes, limit);
         }
       }
     } finally {
@@ -289,22 +364,36 @@ final class PairCache {
     }
   }
 
-  private void addChanges(Delta delta, int major, IntArrayList log) {
-    long[] records = delta.in(order);
-    for (int at = Records.search(records, 0, records.length, Records.of(major, 0));
-        at < records.length && Records.major(records[at]) == major;
-        at++) {
-      log.add((int) (delta.last() - origin));
-      log.add((int) records[at]);
-    }
+  private static int endOfPiece(int piece, int[] minors, int from, int to) {
+    return MinorRange.advance(minors, from, to, Pieces.lastMinor(piece) + 1);
   }
 
-  /// Writes an entry over the major's old one, if that leaves enough room.
-  private void write(
-      int major, PairBuffer pairs, int place, int base, int oldest, int[] log, int limit) {
-    int length = pairs.length(place);
+  /// A piece's log of some snapshots.
+  private int[] changesTo(int major, int piece, List<Delta> deltas) {
+    if (deltas.isEmpty()) {
+      return IntArrays.EMPTY_ARRAY;
+    }
+    long first = Records.of(major, Pieces.firstMinor(piece));
+    long last = Records.of(major, Pieces.lastMinor(piece)) | Records.REMOVAL;
+    IntArrayList log = new IntArrayList();
+    for (Delta delta : deltas) {
+      long[] records = delta.in(order);
+      for (int at = Records.search(records, 0, records.length, first);
+          at < records.length && records[at] <= last;
+          at++) {
+        log.add((int) (delta.last() - origin));
+        log.add((int) records[at]);
+      }
+    }
+    return log.toIntArray();
+  }
+
+  /// Writes an entry over the one that has its key, if that leaves enough room.
+  private void write(Patched base, int[] minors, int oldest, int[] log, int limit) {
+    int length = base.to - base.from;
     int needed = LOG + log.length + length;
-    int entry = ring.find(major);
+    int key = Pieces.key(base.major, base.piece);
+    int entry = ring.find(key);
     if (entry == NONE || ring.sizeOf(entry) < needed + slackFor(length) * 3L / 4) {
       if (needed + slackFor(length) > limit / 2) {
         if (entry != NONE) {
@@ -312,16 +401,27 @@ final class PairCache {
         }
         return;
       }
-      entry = ring.add(major, needed + slackFor(length), limit);
+      entry = ring.add(key, needed + slackFor(length), limit);
     }
     int[] ints = ring.ints;
-    ints[entry + LENGTH] = length;
+    ints[entry + PIECE] = base.piece;
     ints[entry + CHANGES] = log.length / 2;
     ints[entry + OLDEST] = oldest;
     System.arraycopy(log, 0, ints, entry + LOG, log.length);
-    ints[entry + IN_BASE] = (endOfLog(entry, base) - entry - LOG) / 2;
-    int start = entry + ring.sizeOf(entry) - length;
-    System.arraycopy(pairs.values, pairs.starts[place], ints, start, length);
+    setBase(entry, base, minors);
+    if (base.piece != Pieces.WHOLE && !cutLists.add(base.major, base.piece)) {
+      noteCutListsAnew();
+    }
+  }
+
+  private void noteCutListsAnew() {
+    int[] ints = ring.ints;
+    int[] cut = ring.entries().filter(entry -> ints[entry + PIECE] != Pieces.WHOLE).toArray();
+    cutLists.makeRoom(cut.length);
+    for (int entry : cut) {
+      int piece = ints[entry + PIECE];
+      boolean _ = cutLists.add(Pieces.majorOf(ring.keyOf(entry), piece), piece);
+    }
   }
 
   /// Logs the changes through a view's newest snapshot, or starts again if some are no longer
@@ -339,7 +439,7 @@ final class PairCache {
         if (recent.after() > through
             || recent.records() > limit
             || memory.snapshot() - origin > LONGEST_DISTANCE) {
-          ring.clear();
+          dropAll();
           origin = memory.snapshot();
         }
         if (!ring.isEmpty()) {
@@ -349,7 +449,7 @@ final class PairCache {
       }
     } catch (RuntimeException | Error e) {
       // Some changes may be logged already, and would be logged again.
-      ring.clear();
+      dropAll();
       throw e;
     } finally {
       lock.unlockWrite(stamp);
@@ -358,40 +458,58 @@ final class PairCache {
 
   private void log(Delta delta) {
     long[] records = delta.in(order);
-    int snapshot = (int) (delta.last() - origin);
-    int[] ints = ring.ints;
-    int[] majors = new int[4 * STAGE];
-    int[] entries = new int[majors.length];
-    int[] changes = new int[majors.length];
-    int[] hits = new int[majors.length];
+    int[] keys = new int[4 * STAGE + Character.SIZE];
+    int[] pieces = new int[keys.length];
+    int[] changes = new int[keys.length];
+    int[] entries = new int[keys.length];
     for (int next = 0; next < records.length; ) {
       int count = 0;
-      for (; next < records.length && count < majors.length; next++) {
+      for (; next < records.length && count < 4 * STAGE; next++) {
         int major = Records.major(records[next]);
-        majors[count] = major;
+        keys[count] = major;
+        pieces[count] = Pieces.WHOLE;
         changes[count] = (int) records[next];
         count += ring.mayHave(major);
-      }
-      ring.findAll(majors, count, entries);
-      int kept = 0;
-      for (int i = 0; i < count; i++) {
-        hits[kept] = i;
-        kept += ~entries[i] >>> 31;
-      }
-      int sum = 0;
-      for (int hit = 0; hit < kept; hit++) {
-        sum += ints[entries[hits[hit]] + CHANGES];
-      }
-      touched += sum;
-      for (int hit = 0; hit < kept; hit++) {
-        int entry = entries[hits[hit]];
-        if (roomIn(entry) < 2) {
-          ring.remove(entry);
-        } else {
-          int at = entry + LOG + 2 * ints[entry + CHANGES]++;
-          ints[at] = snapshot;
-          ints[at + 1] = changes[hits[hit]];
+        for (int depths = cutLists.depthsOf(major); depths != 0; depths &= depths - 1) {
+          int minor = Records.minor(records[next]);
+          pieces[count] = Pieces.holding(minor, Integer.numberOfTrailingZeros(depths));
+          keys[count] = Pieces.key(major, pieces[count]);
+          changes[count] = (int) records[next];
+          count += ring.mayHave(keys[count]);
         }
+      }
+      ring.findAll(keys, count, entries);
+      append((int) (delta.last() - origin), entries, pieces, changes, count);
+    }
+  }
+
+  /// Logs each change in its entry, if it has one that is of its piece. It overwrites the arrays.
+  private void append(int snapshot, int[] entries, int[] pieces, int[] changes, int count) {
+    int[] ints = ring.ints;
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int entry = entries[i];
+      entries[kept] = entry;
+      pieces[kept] = pieces[i];
+      changes[kept] = changes[i];
+      kept += ~entry >>> 31;
+    }
+    int sum = 0;
+    for (int i = 0; i < kept; i++) {
+      sum += ints[entries[i] + CHANGES];
+    }
+    touched += sum;
+    for (int i = 0; i < kept; i++) {
+      int entry = entries[i];
+      if (ints[entry + PIECE] != pieces[i]) {
+        continue;
+      }
+      if (roomIn(entry) < 2) {
+        ring.remove(entry);
+      } else {
+        int at = entry + LOG + 2 * ints[entry + CHANGES]++;
+        ints[at] = snapshot;
+        ints[at + 1] = changes[i];
       }
     }
   }

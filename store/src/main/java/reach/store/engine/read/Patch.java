@@ -27,9 +27,8 @@ final class Patch {
     }
   }
 
-  /// Gives a place in a buffer the ascending minor numbers in `[from, to)`, as the changes leave
-  /// them.
-  void apply(int[] minors, int from, int to, PairBuffer buffer, int place) {
+  /// Appends the ascending minor numbers in `[from, to)` to a buffer, as the changes leave them.
+  void apply(int[] minors, int from, int to, PairBuffer buffer) {
     if (size > 1) {
       Arrays.sort(changes, 0, size);
     }
@@ -56,7 +55,7 @@ final class Patch {
       at += sum;
     }
     System.arraycopy(minors, next, out, at, to - next);
-    buffer.finish(place, at + to - next);
+    buffer.size = at + to - next;
   }
 
   private int minorAt(int index) {

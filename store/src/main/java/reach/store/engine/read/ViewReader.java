@@ -12,6 +12,7 @@ import reach.store.PairBuffer;
 import reach.store.SnapshotReader;
 import reach.store.engine.state.Layer;
 import reach.store.engine.state.View;
+import reach.store.record.Longs;
 import reach.store.record.Merge;
 import reach.store.record.RecordSource;
 import reach.store.record.Records;
@@ -46,8 +47,8 @@ public final class ViewReader implements SnapshotReader {
     this.caches = caches;
     layers = new LayeredView(view, history, tables, snapshot);
     nearNewest = layers.isNearNewest();
-    lists = new CachedReader(layers, caches.lists());
-    rows = new CachedReader(layers, caches.rows());
+    lists = new CachedReader(layers, caches.lists(), segment -> Pieces.depthFor(tables.sizes().of(segment)));
+    rows = new CachedReader(layers, caches.rows(), _ -> 0);
   }
 
   /// A reader that caches nothing.
@@ -288,7 +289,8 @@ public final class ViewReader implements SnapshotReader {
         order,
         majors,
         range,
-        pairs -> {
+        reader -> {
+          Longs pairs = reader.present();
           for (int i = 0; i < pairs.size; i++) {
             pairs.values[i] >>>= 1;
           }
@@ -309,13 +311,13 @@ public final class ViewReader implements SnapshotReader {
   }
 
   @Override
-  public int cachedLists(int[] segments) {
-    return caches.lists().countKept(segments);
+  public int cachedLists(int[] segments, int bucket) {
+    return lists.countKept(segments, HouseholdNumbers.of(bucket, 0));
   }
 
   @Override
   public int cachedRows(int[] households) {
-    return caches.rows().countKept(households);
+    return rows.countKept(households, 0);
   }
 
   @Override
