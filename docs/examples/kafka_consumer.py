@@ -1,4 +1,4 @@
-"""Copies a Kafka topic of changes into Reach: kafka_consumer.py CLUSTER_FOLDER BROKERS TOPIC [OPTION...]
+"""Copies a Kafka topic of changes into Reach: kafka_consumer.py [CLUSTER_FOLDER] BROKERS TOPIC [OPTION...]
 
 A message is JSON, such as {"segment": "acme/auto/7", "household": "h-1", "op": "add"}. Its key must
 be the household, so that each pair's changes stay in order in one partition.
@@ -13,6 +13,7 @@ import hashlib
 import itertools
 import json
 import os
+import pathlib
 import re
 import signal
 import sqlite3
@@ -35,6 +36,9 @@ SIGN_SECONDS = 600  # How often it leaves signs of its messages in the cluster.
 SIGN_RETRY_SECONDS = 30
 FEED_PARTITIONS = 64  # A feed keeps its newest 256 signs, so it has room for four of each.
 FROM_START = "--from-start, and then repeat any deletions and replacements that its old messages undo."
+# No change is lost or reordered only if these stay as the program sets them.
+OWN_SETTINGS = re.compile(r"bootstrap\.servers|metadata\.broker\.list|group\.id|isolation\.level|allow\.auto\.create\.topics|"
+                          r"(topic\.)?(auto\.offset\.reset|enable\.auto\..*|auto\.commit\.enable|enable\.partition\.eof)")
 NO_HOUSEHOLD = re.compile("the household (is empty|.* looks like a marker for a missing value.*)")
 
 Change = collections.namedtuple("Change", "segment household op day")
@@ -102,7 +106,7 @@ class Group:
 
     def __init__(self, reach, options, cluster):
         self.reach, self.options, self.cluster, self.topic = reach, options, cluster, options.topic
-        self.admin = AdminClient({"bootstrap.servers": options.brokers})
+        self.admin = AdminClient(options.kafka)
         self.name = f"{options.group}.{cluster}"
         self.consumer = self.connect(self.name)
         self.topic_id = None
@@ -114,7 +118,7 @@ class Group:
 
     def connect(self, name, more=None):
         settings = {"auto.offset.reset": "error", "enable.auto.commit": False, "enable.partition.eof": True}
-        return kafka.Consumer({"bootstrap.servers": self.options.brokers, "group.id": name, **settings, **(more or {})})
+        return kafka.Consumer({**self.options.kafka, "group.id": name, **settings, **(more or {})})
 
     def reader(self, offsets, isolation="read_uncommitted"):
         """A consumer that is no member. By default, an open transaction hides nothing from it."""
@@ -656,10 +660,43 @@ def change_of(fields, day=None):
     return Change(*row, day)
 
 
+def settings_in(path):
+    """The lines of NAME=VALUE in a file. A refusal quotes no value, since one may be a password."""
+    settings = {}
+    for number, line in enumerate(pathlib.Path(path).read_text("utf-8-sig").splitlines(), 1):
+        name, equals, value = (part.strip() for part in line.partition("="))
+        if not line.strip() or name.startswith("#"):
+            continue
+        if not equals or not re.fullmatch("[a-z0-9._]+", name):
+            raise ValueError(f"{path}, line {number}: write NAME=VALUE")
+        if OWN_SETTINGS.fullmatch(name):
+            raise ValueError(f"{path}, line {number}: this program sets {name} itself")
+        settings[name] = value
+    return settings
+
+
+def cluster_of(options):
+    """--url and --token-file each replace what the cluster's folder has."""
+    folder = pathlib.Path(options.folder or "")
+    urls = [url.strip().rstrip("/") for each in options.url for url in each.split(",")]
+    if not options.folder and not (urls and options.token_file):
+        raise ValueError("give the cluster's folder, or both --url and --token-file")
+    if not all(re.match("https?://.", url) for url in urls):
+        raise ValueError("each --url must start with http:// or https://")
+    token = pathlib.Path(options.token_file or folder / "token").read_text("utf-8-sig").strip()
+    if not re.fullmatch("[!-~]+", token):
+        raise ValueError("the token's file must hold one token")
+    return Reach(urls or json.loads((folder / "cluster.json").read_text())["urls"], token)
+
+
 def read_options():
     parser = argparse.ArgumentParser(description=__doc__)
-    for name in ("folder", "brokers", "topic"):
+    parser.add_argument("folder", nargs="?")
+    for name in ("brokers", "topic"):
         parser.add_argument(name)
+    parser.add_argument("--url", action="append", default=[], help="a gateway's address; repeat it, or use commas")
+    parser.add_argument("--token-file", metavar="FILE", help="holds a producer's token")
+    parser.add_argument("--kafka-config", metavar="FILE", help="librdkafka's settings, as for TLS and SASL, a NAME=VALUE a line")
     parser.add_argument("--group", default="reach", help="the consumer group's name, before the cluster's")
     start = parser.add_mutually_exclusive_group()
     start.add_argument("--go-on-from", metavar="CLUSTER", help="a new group copies that cluster's offsets")
@@ -672,14 +709,23 @@ def read_options():
     parser.add_argument("--allow-segment", metavar="ID", action="append", default=[], help="it is meant, as NA may be")
     parser.add_argument("--many-segments", action="store_true", help="they are meant, though the columns look swapped")
     parser.add_argument("--verbatim-ids", action="store_true", help="save every ID as it is written")
-    return parser.parse_args()
+    options = parser.parse_intermixed_args()
+    try:
+        options.reach = cluster_of(options)
+        options.kafka = {**(settings_in(options.kafka_config) if options.kafka_config else {}), "bootstrap.servers": options.brokers}
+    except (OSError, ValueError) as error:
+        parser.error(str(error))
+    return options
 
 
 def main(options):
-    reach = Reach.in_folder(options.folder)
+    reach = options.reach
     cluster = reach.fence()["cluster"]
     while True:
-        group = Group(reach, options, cluster)
+        try:
+            group = Group(reach, options, cluster)
+        except kafka.KafkaException as error:
+            stop(f"Kafka's library refuses its settings: {error}")
         try:
             with contextlib.closing(Copier(reach, group, options)) as copier:
                 copier.run()

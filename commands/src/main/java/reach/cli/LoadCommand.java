@@ -126,6 +126,7 @@ public final class LoadCommand implements Callable<Integer> {
     }
     require(!replace || !options.mayRemove(), "--replace takes neither --remove nor --op-column");
     require(replace || !allowShrink, "--allow-shrink goes with --replace");
+    require(day == null || options.dayColumn == null, "give --day or --day-column, not both");
     options.setReplacing(replace);
     if (paths.stream().noneMatch(S3Files::isAddress)) {
       return loadAndReport(Path::of);
@@ -243,14 +244,23 @@ public final class LoadCommand implements Callable<Integer> {
           result.read(), amount -> List.of(replaced(result, amount, before)), result.left());
     }
     LoadReport report =
-        loader.load(csv -> throttle.save(() -> save(client, csv, timeout, meant)), parallel, bar);
+        loader.load(
+            (csv, own) ->
+                throttle.save(() -> save(client, csv, own == null ? day : own, timeout, meant)),
+            parallel,
+            bar);
     if (!report.succeeded() && report.sent() && (report.pairs() > 0 || report.inDoubt())) {
       before.note();
     }
     return new Outcome(report, amount -> List.of(loaded(report, amount, before)));
   }
 
-  private long save(ReachClient client, byte[] csv, Duration timeout, Set<Waiver> meant) {
+  private long save(
+      ReachClient client,
+      byte[] csv,
+      @Nullable LocalDate day,
+      Duration timeout,
+      Set<Waiver> meant) {
     var receipt = client.ingest(csv, timeout, meant, UUID.randomUUID().toString(), day);
     expired.add(receipt.expired());
     return receipt.snapshot();

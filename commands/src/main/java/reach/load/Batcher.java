@@ -2,14 +2,24 @@ package reach.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reach.api.IdLimits;
 import reach.load.input.ReadOptions;
 import reach.load.row.Ids;
+import reach.load.row.RowChange;
 
 /// Packs pairs into the CSV bodies that `POST /v1/batches` takes, lane by lane.
 final class Batcher {
@@ -19,6 +29,11 @@ final class Batcher {
   /// What all lanes may hold together, which makes their batches smaller when they are many.
   private static final int ALL_LANES_BYTES = 64 * 1024 * 1024;
 
+  /// What one lane may hold in the batches of many days.
+  private static final int LANE_BYTES = 2 * MOST_BYTES;
+
+  private static final int NO_DAY = Integer.MIN_VALUE;
+
   private static final byte[] HEADER = "segment,household\n".getBytes(UTF_8);
   private static final byte[] OP_HEADER = "segment,household,op\n".getBytes(UTF_8);
   private static final byte[] PLAIN_END = "\n".getBytes(UTF_8);
@@ -27,7 +42,7 @@ final class Batcher {
   private static final int LONGEST_LINE_BYTES = 2 * (2 * IdLimits.BYTES + 3) + REMOVE_END.length;
 
   interface Destination {
-    void send(int lane, byte[] csv, int pairs);
+    void send(int lane, byte[] csv, @Nullable LocalDate day, int pairs);
   }
 
   private final Ids ids;
@@ -36,90 +51,169 @@ final class Batcher {
   private final Destination destination;
   private final byte[] header;
   private final int mostBytes;
+  private final int mostLaneBytes;
+  private final DeltaCommits commits;
+  private final Consumer<PairChange> appender = this::append;
 
   /// Only the lanes that have had a pair.
-  private final Int2ObjectMap<Body> bodies = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<Lane> filling = new Int2ObjectLinkedOpenHashMap<>();
 
   /// Most exports give a segment's rows together, so its ID is checked and encoded once for them.
   private @Nullable String lastSegment;
 
   private byte[] lastCell = {};
 
-  Batcher(Ids ids, ReadOptions options, Lanes lanes, Destination destination) {
+  Batcher(
+      Ids ids, ReadOptions options, Lanes lanes, DeltaCommits commits, Destination destination) {
+    this.commits = commits;
     this.ids = ids;
     this.options = options;
     this.lanes = lanes;
     this.destination = destination;
     header = options.mayRemove() ? OP_HEADER : HEADER;
     mostBytes = Math.clamp(ALL_LANES_BYTES / lanes.count(), 4 * LONGEST_LINE_BYTES, MOST_BYTES);
+    mostLaneBytes = Math.clamp(ALL_LANES_BYTES / lanes.count(), mostBytes, LANE_BYTES);
   }
 
-  /// Adds a row whole or, if an ID is bad, none of it.
-  void add(String household, List<String> segments, boolean removes) {
+  /// Adds a row whole or, if it is bad, none of it.
+  void add(String household, List<String> segments, RowChange row) {
     byte[] householdCell = cell(ids.household(household));
-    byte[] end = removes || options.remove ? REMOVE_END : options.isOrdered() ? ADD_END : PLAIN_END;
-    if (segments.size() == 1) {
-      if (!segments.getFirst().equals(lastSegment)) {
-        lastCell = cell(ids.segment(segments.getFirst()));
-        lastSegment = segments.getFirst();
+    boolean removes = options.remove || !row.op().adds();
+    List<PairChange> pairs = new ArrayList<>(segments.size());
+    for (String segment : segments) {
+      if (!segment.equals(lastSegment)) {
+        lastCell = cell(ids.segment(segment));
+        lastSegment = segment;
       }
-      append(lastCell, householdCell, end);
+      pairs.add(new PairChange(lastCell, householdCell, removes, row.day()));
+    }
+    if (options.isOrdered()) {
+      commits.add(pairs, row, appender);
     } else {
-      segments.stream()
-          .map(segment -> cell(ids.segment(segment)))
-          .toList()
-          .forEach(segmentCell -> append(segmentCell, householdCell, end));
+      pairs.forEach(appender);
     }
   }
 
+  /// Sends all but the rows of a commit that may go on.
   void flush() {
-    bodies.values().forEach(Body::flush);
+    commits.releaseIfSafe(appender);
+    flushLanes();
   }
 
-  private void append(byte[] segment, byte[] household, byte[] end) {
-    int lane = lanes.chooser().laneOf(segment, household);
-    if (lane == Lanes.NONE) {
-      return;
+  /// A lane may wait for its last batch before it sends another, so the lanes take turns.
+  private void flushLanes() {
+    List<Lane> left = new ArrayList<>(filling.values());
+    while (!left.isEmpty()) {
+      left.removeIf(lane -> !lane.sendFirst());
     }
-    Body body = bodies.get(lane);
-    if (body == null) {
-      body = new Body(lane);
-      bodies.put(lane, body);
-    }
-    body.append(segment, household, end);
   }
 
-  /// The batch that one lane is filling.
+  /// Sends every row.
+  void finish() {
+    commits.release(appender);
+    flush();
+  }
+
+  private void append(PairChange pair) {
+    int number = lanes.chooser().laneOf(pair.segment(), pair.household());
+    if (number != Lanes.NONE) {
+      filling.computeIfAbsent(number, Lane::new).append(pair);
+    }
+  }
+
+  /// The batches that one lane is filling. A batch has one day, and they are sent by rising day.
+  private final class Lane {
+    private final int number;
+    private final Int2ObjectSortedMap<Body> byDay = new Int2ObjectAVLTreeMap<>();
+
+    /// If order matters beside days: for each pair, the last of the batches that have it.
+    private final Long2IntMap lastDays = new Long2IntOpenHashMap();
+
+    private final LongSet removed = new LongOpenHashSet();
+    private int bytes;
+
+    Lane(int number) {
+      this.number = number;
+    }
+
+    void append(PairChange pair) {
+      int day = dayFor(pair);
+      Body body = byDay.get(day);
+      if (body == null) {
+        body = new Body();
+        byDay.put(day, body);
+      }
+      bytes += body.append(pair);
+      if (byDay.size() > 1 && (body.isFull() || bytes > mostLaneBytes)) {
+        flushLanes();
+      } else if (body.isFull()) {
+        flush();
+      }
+    }
+
+    /// A removal needs no day, so it joins the last batch with its pair. An add may not be sent
+    /// before a removal that came first.
+    private int dayFor(PairChange pair) {
+      int day = pair.day() == null ? NO_DAY : Math.toIntExact(pair.day().toEpochDay());
+      if (options.dayColumn == null || !options.isOrdered()) {
+        return day;
+      }
+      long hash = pair.hash();
+      if (pair.removes()) {
+        removed.add(hash);
+        return lastDays.getOrDefault(hash, NO_DAY);
+      }
+      if (day < lastDays.getOrDefault(hash, NO_DAY) && removed.contains(hash)) {
+        flush();
+      }
+      lastDays.put(hash, Math.max(day, lastDays.getOrDefault(hash, NO_DAY)));
+      return day;
+    }
+
+    private void flush() {
+      for (boolean more = true; more; ) {
+        more = sendFirst();
+      }
+    }
+
+    /// Returns whether batches are left. No row may be added until there are none.
+    boolean sendFirst() {
+      if (!byDay.isEmpty()) {
+        int day = byDay.firstIntKey();
+        Body body = byDay.remove(day);
+        byte[] csv = Arrays.copyOf(body.buffer, body.length);
+        destination.send(number, csv, day == NO_DAY ? null : LocalDate.ofEpochDay(day), body.pairs);
+      }
+      if (byDay.isEmpty()) {
+        lastDays.clear();
+        removed.clear();
+        bytes = 0;
+      }
+      return !byDay.isEmpty();
+    }
+  }
+
   private final class Body {
-    private final int lane;
     private byte[] buffer = Arrays.copyOf(header, 4 * LONGEST_LINE_BYTES);
     private int length = header.length;
     private int pairs;
 
-    Body(int lane) {
-      this.lane = lane;
-    }
-
-    void append(byte[] segment, byte[] household, byte[] end) {
-      if (pairs == MOST_PAIRS || length + LONGEST_LINE_BYTES > mostBytes) {
-        flush();
-      }
+    /// Returns the bytes that it took.
+    int append(PairChange pair) {
       if (length + LONGEST_LINE_BYTES > buffer.length) {
         buffer = Arrays.copyOf(buffer, Math.min(2 * buffer.length, mostBytes));
       }
-      put(segment);
+      int before = length;
+      put(pair.segment());
       buffer[length++] = ',';
-      put(household);
-      put(end);
+      put(pair.household());
+      put(pair.removes() ? REMOVE_END : options.isOrdered() ? ADD_END : PLAIN_END);
       pairs++;
+      return length - before;
     }
 
-    void flush() {
-      if (pairs > 0) {
-        destination.send(lane, Arrays.copyOf(buffer, length), pairs);
-        length = header.length;
-        pairs = 0;
-      }
+    boolean isFull() {
+      return pairs == MOST_PAIRS || length + LONGEST_LINE_BYTES > mostBytes;
     }
 
     private void put(byte[] bytes) {

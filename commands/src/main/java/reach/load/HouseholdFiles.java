@@ -48,7 +48,7 @@ public final class HouseholdFiles {
   /// @param save takes the households of one batch at a time, and returns a snapshot
   public LoadReport read(List<Path> paths, InputStream stdin, ToLongFunction<List<String>> save) {
     return new Loader(paths, stdin, options())
-        .load(csv -> save.applyAsLong(householdsIn(csv)), 1, Progress.NONE);
+        .load((csv, _) -> save.applyAsLong(householdsIn(csv)), 1, Progress.NONE);
   }
 
   /// See [ReadOptions#waivedRules].

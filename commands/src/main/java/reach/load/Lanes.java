@@ -29,7 +29,7 @@ record Lanes(int count, boolean serial, Chooser chooser) {
   }
 
   /// The same bytes for all spellings that a cluster may fold into one household.
-  private static byte[] caseless(byte[] id) {
+  static byte[] caseless(byte[] id) {
     byte[] bytes = DigestText.converted(id, DigestForm.HEX).clone();
     for (int at = 0; at < bytes.length; at++) {
       bytes[at] |= CASE_BIT;

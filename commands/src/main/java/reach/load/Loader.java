@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,8 +20,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reach.load.folder.Inputs;
 import reach.load.input.BadInput;
 import reach.load.input.Input;
@@ -40,6 +41,14 @@ import reach.load.row.Schema;
 public final class Loader {
 
   private static final int MOST_READERS = 4;
+
+  @FunctionalInterface
+  public interface Save {
+    /// Saves a batch of CSV, and returns a snapshot that holds it.
+    ///
+    /// @param day from a day column
+    long save(byte[] csv, @Nullable LocalDate day);
+  }
 
   private final ReadOptions options;
   private final Ids ids;
@@ -117,13 +126,18 @@ public final class Loader {
           census.add(segment, household);
           return 0;
         };
-    return check(inputs, new Lanes(1, false, counting), progress);
+    return check(inputs, new Lanes(1, options.isOrdered(), counting), progress);
   }
 
-  /// @param save saves a batch of CSV and returns a snapshot that holds it
   /// @param parallel the most batches to have in flight
-  public LoadReport load(ToLongFunction<byte[]> save, int parallel, Progress progress) {
-    LoadReport checked = check(smallest(), Lanes.ONE, Progress.NONE);
+  public LoadReport load(Save save, int parallel, Progress progress) {
+    LoadReport checked =
+        options.isOrdered()
+            ? check(
+                inputs.stream().filter(smallestByIdentity()::contains).toList(),
+                Lanes.byHousehold(1),
+                Progress.NONE)
+            : check(smallest(), Lanes.ONE, Progress.NONE);
     if (checked.succeeded()) {
       checked = check(partsThatMayContradictCommas(), Lanes.ONE, Progress.NONE);
     }
@@ -131,7 +145,7 @@ public final class Loader {
     return checked.succeeded()
         ? read(
             inputs,
-            new Uploader((_, csv) -> save.applyAsLong(csv), lanes, parallel),
+            new Uploader((_, csv, day) -> save.save(csv, day), lanes, parallel),
             true,
             progress)
         : checked;
@@ -156,7 +170,7 @@ public final class Loader {
   }
 
   private LoadReport check(List<Input> some, Lanes lanes, Progress progress) {
-    return read(some, new Uploader((_, _) -> 0, lanes, MOST_READERS), false, progress);
+    return read(some, new Uploader((_, _, _) -> 0, lanes, MOST_READERS), false, progress);
   }
 
   private List<Input> smallest() {
@@ -241,8 +255,9 @@ public final class Loader {
   }
 
   private void readInTurn(List<Reading> readings) {
+    var commits = new DeltaCommits();
     for (Reading reading : readings) {
-      if (!reading.run(options)) {
+      if (!reading.run(options, commits)) {
         return;
       }
     }
@@ -264,7 +279,7 @@ public final class Loader {
   }
 
   private void readBeside(Reading reading, List<Reading> all) {
-    if (!reading.run(options) && reading.isOfPipe()) {
+    if (!reading.run(options, new DeltaCommits()) && reading.isOfPipe()) {
       all.stream().filter(Reading::isOfPipe).forEach(Reading::abandon);
     }
   }

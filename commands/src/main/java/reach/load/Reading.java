@@ -2,6 +2,7 @@ package reach.load;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import reach.load.input.ReadOptions;
 import reach.load.row.ChangeCodes;
 import reach.load.row.Ids;
 import reach.load.row.ListSigns;
+import reach.load.row.RowChange;
 import reach.load.row.RowSink;
 import reach.load.row.Schema;
 
@@ -92,11 +94,11 @@ final class Reading {
   }
 
   /// Returns whether the whole input was read.
-  boolean run(ReadOptions options) {
+  boolean run(ReadOptions options, DeltaCommits commits) {
     if (uploader.failure() != null) {
       return false;
     }
-    var rows = new Rows(options);
+    var rows = new Rows(options, commits);
     try {
       String cause = read(options, rows);
       if (rows.stopped) {
@@ -108,7 +110,7 @@ final class Reading {
       // state. Until then, saving nothing is better, except from a pipe that cannot be read again.
       if (whole || sentPairs > 0 || rows.streaming) {
         savedThrough = rows.unit + " " + rows.lastTaken;
-        rows.batcher.flush();
+        rows.batcher.finish();
       }
       rows.progress(input.size());
     } catch (RowSink.Stopped e) {
@@ -146,10 +148,11 @@ final class Reading {
     }
   }
 
-  private void send(int lane, byte[] csv, int pairs) {
+  private void send(int lane, byte[] csv, @Nullable LocalDate day, int pairs) {
     uploader.send(
         lane,
         csv,
+        day,
         () -> {
           savedPairs.addAndGet(pairs);
           progress.saved(pairs);
@@ -171,8 +174,8 @@ final class Reading {
 
     private boolean cutOff;
 
-    Rows(ReadOptions options) {
-      batcher = new Batcher(ids, options, uploader.lanes(), Reading.this::send);
+    Rows(ReadOptions options, DeltaCommits commits) {
+      batcher = new Batcher(ids, options, uploader.lanes(), commits, Reading.this::send);
     }
 
     @Override
@@ -187,8 +190,8 @@ final class Reading {
     }
 
     @Override
-    public void row(String household, List<String> segments, boolean removes) {
-      batcher.add(household, segments, removes);
+    public void row(String household, List<String> segments, RowChange change) {
+      batcher.add(household, segments, change);
       lastTaken = position;
     }
 

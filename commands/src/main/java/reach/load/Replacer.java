@@ -51,7 +51,8 @@ public final class Replacer {
   public interface Cluster {
     OpenLoad openLoad();
 
-    long stage(String load, byte[] csv);
+    /// @param day from a day column
+    long stage(String load, byte[] csv, @Nullable LocalDate day);
 
     LoadSize measure(String load);
 
@@ -81,10 +82,11 @@ public final class Replacer {
         }
 
         @Override
-        public long stage(String load, byte[] csv) {
+        public long stage(String load, byte[] csv, @Nullable LocalDate own) {
           return throttle.save(
               () -> {
-                ReachClient.Receipt receipt = client.stage(load, csv, timeout, options, day);
+                ReachClient.Receipt receipt =
+                    client.stage(load, csv, timeout, options, own == null ? day : own);
                 dropped.merge(load, receipt.expired(), Long::sum);
                 return receipt.snapshot();
               });
@@ -174,7 +176,7 @@ public final class Replacer {
   public Result run(boolean allowShrink) {
     loader.spoolPipes();
     var counting = new Lanes(1, false, (segment, _) -> count(segment));
-    LoadReport read = loader.send(new Uploader((_, _) -> 0, counting, parallel), Progress.NONE);
+    LoadReport read = loader.send(new Uploader((_, _, _) -> 0, counting, parallel), Progress.NONE);
     List<String> left = read.succeeded() ? loader.segmentsWithoutPairs(read) : List.of();
     if (!read.succeeded() || rows.isEmpty()) {
       return new Result(read, 0, 0, 0, 0, 0, List.of(), left);
@@ -380,7 +382,8 @@ public final class Replacer {
             false,
             (segment, _) -> partOf.getOrDefault(new String(segment, UTF_8), Lanes.NONE));
     var uploader =
-        new Uploader((part, csv) -> cluster.stage(parts.get(part).load(), csv), lanes, parallel);
+        new Uploader(
+            (part, csv, day) -> cluster.stage(parts.get(part).load(), csv, day), lanes, parallel);
     LoadReport sent = loader.send(uploader, progress);
     long expected = partOf.keySet().stream().map(rows::get).mapToLong(LongAdder::sum).sum();
     if (!sent.succeeded() || sent.pairs() != expected) {

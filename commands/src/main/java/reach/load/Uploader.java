@@ -1,5 +1,6 @@
 package reach.load;
 
+import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,7 +16,7 @@ final class Uploader {
   @FunctionalInterface
   interface Save {
     /// Saves a batch, and returns a snapshot that holds it.
-    long save(int lane, byte[] csv);
+    long save(int lane, byte[] csv, @Nullable LocalDate day);
   }
 
   private final Save save;
@@ -43,7 +44,7 @@ final class Uploader {
   }
 
   /// Waits for its lane's turn and a free permit, and saves the batch in the background.
-  void send(int lane, byte[] csv, Runnable onSaved) {
+  void send(int lane, byte[] csv, @Nullable LocalDate day, Runnable onSaved) {
     Semaphore turn = turns.get(lane);
     turn.acquireUninterruptibly();
     permits.acquireUninterruptibly();
@@ -55,7 +56,7 @@ final class Uploader {
     Thread.startVirtualThread(
         () -> {
           try {
-            snapshot.accumulateAndGet(save.save(lane, csv), Math::max);
+            snapshot.accumulateAndGet(save.save(lane, csv, day), Math::max);
             onSaved.run();
           } catch (RuntimeException | OutOfMemoryError e) {
             if (!(e instanceof Refusal refusal) || refusal.inDoubt()) {

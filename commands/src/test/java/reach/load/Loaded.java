@@ -15,7 +15,8 @@ import reach.load.input.ReadOptions;
 
 /// The result of a load into memory.
 ///
-/// @param pairs what was sent, each as `segment>household`, after a minus sign if it is removed
+/// @param pairs what was sent, each as `segment>household`, after a minus sign if it is removed,
+///   and before `@day` if it has one
 public record Loaded(List<String> pairs, LoadReport report) {
   public static Loaded text(String text, String... options) {
     return bytes(text.getBytes(UTF_8), options);
@@ -54,7 +55,8 @@ public record Loaded(List<String> pairs, LoadReport report) {
 
   static Loaded of(Loader loader) {
     List<String> pairs = new ArrayList<>();
-    LoadReport report = loader.load(csv -> save(csv, pairs), 1, Progress.NONE);
+    LoadReport report =
+        loader.load((csv, day) -> save(csv, day == null ? "" : "@" + day, pairs), 1, Progress.NONE);
     return new Loaded(pairs, report);
   }
 
@@ -78,10 +80,15 @@ public record Loaded(List<String> pairs, LoadReport report) {
   }
 
   static long save(byte[] csv, List<String> pairs) {
+    return save(csv, "", pairs);
+  }
+
+  private static long save(byte[] csv, String day, List<String> pairs) {
     CsvReader.builder().ofNamedCsvRecord(new String(csv, UTF_8)).stream()
         .forEach(
             row ->
-                pairs.add(sign(row) + row.getField("segment") + ">" + row.getField("household")));
+                pairs.add(
+                    sign(row) + row.getField("segment") + ">" + row.getField("household") + day));
     return pairs.size();
   }
 }

@@ -439,7 +439,7 @@ class LoaderTest {
     LoadReport report =
         new Loader(List.of(Path.of("-")), pipe, Loaded.options())
             .load(
-                _ -> {
+                (_, _) -> {
                   if (batches.incrementAndGet() == 2) {
                     throw new Refusal(Reason.UNAVAILABLE, "no log node");
                   }
@@ -463,7 +463,7 @@ class LoaderTest {
     var loader = new Loader(List.of(Path.of("-")), pipe, Loaded.options());
     LoadReport report =
         loader.load(
-            _ -> {
+            (_, _) -> {
               throw new Refusal(Reason.UNAUTHENTICATED, "wrong token");
             },
             1,
@@ -480,7 +480,7 @@ class LoaderTest {
 
     LoadReport report =
         loader.load(
-            csv -> {
+            (csv, _) -> {
               unreadAtFirstBatch.accumulateAndGet(pipe.available(), Math::max);
               return largest.accumulateAndGet(csv.length, Math::max);
             },

@@ -85,7 +85,7 @@ class RemovalsTest {
     LoadReport report =
         new Loader(files, InputStream.nullInputStream(), Loaded.options("--op-column", "op"))
             .load(
-                csv -> {
+                (csv, _) -> {
                   LockSupport.parkNanos(batches.incrementAndGet() % 3 == 0 ? 30_000_000 : 0);
                   List<String> rows = new ArrayList<>();
                   Loaded.save(csv, rows);
@@ -118,7 +118,7 @@ class RemovalsTest {
     LoadReport report =
         new Loader(List.of(Path.of("-")), input, Loaded.options("--op-column", "op"))
             .load(
-                batch -> {
+                (batch, _) -> {
                   List<String> rows = new ArrayList<>();
                   Loaded.save(batch, rows);
                   Set<String> left = new HashSet<>();

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -93,7 +94,7 @@ class ReplacerTest implements Replacer.Cluster {
   }
 
   @Override
-  public synchronized long stage(String load, byte[] csv) {
+  public synchronized long stage(String load, byte[] csv, LocalDate day) {
     assertThat(commits).as("commits before every file is sent").isZero();
     if (batchesFail) {
       throw new Refusal(Reason.UNAVAILABLE, "no gateway answered");

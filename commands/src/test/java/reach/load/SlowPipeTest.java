@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -56,7 +55,7 @@ class SlowPipeTest {
           """)
   void rowsAreSavedWhileThePipeStaysOpen(String first, String second, String option)
       throws IOException {
-    var load = start(csv -> Loaded.save(csv, saved), option);
+    var load = start((csv, _) -> Loaded.save(csv, saved), option);
     write(first);
     await().atMost(PATIENCE).until(() -> saved.equals(List.of("a>1")));
     write(second);
@@ -68,7 +67,7 @@ class SlowPipeTest {
   @ParameterizedTest
   @ValueSource(strings = {"subscriber", "0", "_col0", "V1", "f0_", "column0"})
   void aLoneNameWaitsForTheLineThatShowsItToBeAHeader(String name) throws IOException {
-    var load = start(csv -> Loaded.save(csv, saved), "--segment=a");
+    var load = start((csv, _) -> Loaded.save(csv, saved), "--segment=a");
     write(name + "/");
     linger();
     write("4812/");
@@ -79,7 +78,7 @@ class SlowPipeTest {
   @ParameterizedTest
   @ValueSource(strings = {"Export 2027-01-06/", "#a,b/Report:/", "Export 1/Page 1//"})
   void aTitleWaitsForItsHeader(String title) throws IOException {
-    var load = start(csv -> Loaded.save(csv, saved), "--segment=a");
+    var load = start((csv, _) -> Loaded.save(csv, saved), "--segment=a");
     write(title);
     linger();
     write("household/1/");
@@ -100,7 +99,7 @@ class SlowPipeTest {
           """)
   void rowsThatComeLongAfterTheirHeaderAreJudgedAsAnyOthers(
       String header, String rows, String cause, String options) throws IOException {
-    var load = start(csv -> Loaded.save(csv, saved), options.split(" ", -1));
+    var load = start((csv, _) -> Loaded.save(csv, saved), options.split(" ", -1));
     write(header);
     linger();
     write(rows);
@@ -110,7 +109,7 @@ class SlowPipeTest {
 
   @Test
   void aBadRowSaysHowMuchWasSaved() throws IOException {
-    var load = start(csv -> Loaded.save(csv, saved));
+    var load = start((csv, _) -> Loaded.save(csv, saved));
     write("segment,household/a,1/");
     await().atMost(PATIENCE).until(() -> saved.size() == 1);
     write("a,2/a,/");
@@ -120,7 +119,7 @@ class SlowPipeTest {
 
   @Test
   void rowsBeforeABadOneAreSavedThoughTheyCameWithIt() throws IOException {
-    var load = start(csv -> Loaded.save(csv, saved));
+    var load = start((csv, _) -> Loaded.save(csv, saved));
     write("segment,household/a,1/a,2/a,/");
     assertThat(load.join().errors()).singleElement().asString().contains("through line 3");
     assertThat(saved).containsExactly("a>1", "a>2");
@@ -128,7 +127,7 @@ class SlowPipeTest {
 
   @Test
   void aLoneRowOfJsonDoesNotWaitForTheNext() throws IOException {
-    var load = start(csv -> Loaded.save(csv, saved));
+    var load = start((csv, _) -> Loaded.save(csv, saved));
     write("{\"segment\":\"a\",\"household\":1}/");
     await().atMost(PATIENCE).until(() -> saved.equals(List.of("a>1")));
     producer.close();
@@ -149,7 +148,7 @@ class SlowPipeTest {
         CompletableFuture.supplyAsync(
             () ->
                 new Loader(pipes, InputStream.nullInputStream(), Loaded.options())
-                    .load(csv -> Loaded.save(csv, saved), 1, Progress.NONE),
+                    .load((csv, _) -> Loaded.save(csv, saved), 1, Progress.NONE),
             task -> Thread.ofPlatform().daemon().start(task));
     try {
       for (int pipe = 1; pipe < count; pipe++) {
@@ -180,7 +179,7 @@ class SlowPipeTest {
           CompletableFuture.supplyAsync(
               () ->
                   new Loader(pipes, InputStream.nullInputStream(), Loaded.options())
-                      .load(csv -> Loaded.save(csv, saved), 1, Progress.NONE),
+                      .load((csv, _) -> Loaded.save(csv, saved), 1, Progress.NONE),
               task -> Thread.ofPlatform().daemon().start(task));
       bad.writeBytes("segment,household\na,1\n");
       good.writeBytes("segment,household\nb,1\nb,2");
@@ -199,7 +198,7 @@ class SlowPipeTest {
   void aRefusedBatchEndsTheLoadThoughThePipeIsSilent() throws IOException {
     var load =
         start(
-            _ -> {
+            (_, _) -> {
               throw new Refusal(Reason.UNAUTHENTICATED, "wrong token");
             });
     write("segment,household/a,1/");
@@ -208,7 +207,7 @@ class SlowPipeTest {
 
   @Test
   void aCompressedPipeIsStillCheckedWhole() throws IOException {
-    var load = start(csv -> Loaded.save(csv, saved));
+    var load = start((csv, _) -> Loaded.save(csv, saved));
     producer.write(Zstd.compress("segment,household\na,1\na,2\n".getBytes(UTF_8)));
     linger();
     producer.write(Zstd.compress("a,\n".getBytes(UTF_8)));
@@ -216,7 +215,7 @@ class SlowPipeTest {
     assertThat(load.join().errors()).singleElement().asString().endsWith("Nothing was saved.");
   }
 
-  private CompletableFuture<LoadReport> start(ToLongFunction<byte[]> save, String... options)
+  private CompletableFuture<LoadReport> start(Loader.Save save, String... options)
       throws IOException {
     var pipe = java.nio.channels.Pipe.open();
     producer = Channels.newOutputStream(pipe.sink());

@@ -104,6 +104,28 @@ class KafkaConsumerIT extends WithCluster {
   }
 
   @Test
+  void theGatewaysTheTokenAndKafkasSettingsMayBeGiven() throws Exception {
+    Files.writeString(temp.resolve("password"), "a=b #c");
+    Path settings = temp.resolve("kafka.properties");
+    String[] options = {
+      "--url=" + gateway + "/",
+      "--token-file=" + Files.writeString(temp.resolve("own.token"), token + "\n"),
+      "--kafka-config=" + settings
+    };
+    token = "wrong";
+    publish(0, message("t", "h1", "add"));
+
+    Files.writeString(settings, "sasl.password=a=b #c\nenable.auto.commit=true\n");
+    assertThat(exitOf(consumer(gateway, options))).isEqualTo(2);
+    assertThat(lastLog()).contains("line 2", "sets enable.auto.commit itself");
+    Files.writeString(settings, "# SASL\nsasl.password = a=b #c\n");
+    consumer(URI.create("unused"), options);
+
+    awaitOffsets("1");
+    assertThat(count("t")).isEqualTo(1);
+  }
+
+  @Test
   void anAllowedSegmentIsSavedAndAMissingHouseholdStillIsNot() throws Exception {
     publish(0, message("NA", "h1", "add"), message("NA", "NULL", "add"));
     copyThrough("2", "--allow-segment", "NA");

@@ -25,8 +25,15 @@ public final class ReadOptions {
   @Option(
       names = "--op-column",
       paramLabel = "NAME",
-      description = "The column that says add, remove or delete. The last row for a pair wins.")
+      description =
+          "The column that says add, remove or delete, or Delta's _change_type. The last row for a pair wins.")
   public @Nullable String opColumn;
+
+  @Option(
+      names = "--day-column",
+      paramLabel = "NAME",
+      description = "The column of dates or times from which each pair expires.")
+  public @Nullable String dayColumn;
 
   @Option(
       names = "--segment-column",
@@ -172,6 +179,8 @@ public final class ReadOptions {
   /// Refuses options that make no sense.
   public void check() {
     require(!remove || opColumn == null, "give --remove or --op-column, not both");
+    require(
+        !remove || dayColumn == null, "a removal has no day, so --remove takes no --day-column");
     require(!foldCase || !upperCase, "give --fold-case or --upper-case, not both");
     Character between = delimiter();
     require(

@@ -59,6 +59,17 @@ final class ParquetColumn {
         file, name, leaf, spelling, !options.ignoreStatistics, new PageMemory(Long.MAX_VALUE));
   }
 
+  /// Spells dates and times as a day column's text would.
+  static ParquetColumn ofTimes(ParquetFile file, ParquetField field) {
+    if (!field.isLeaf() || field.repeats()) {
+      throw new BadInput(
+          "the day column %s holds nested values".formatted(BadInput.quote(field.name())));
+    }
+    var spelling = ParquetTimes.spelling(field.name(), field.element());
+    return new ParquetColumn(
+        file, field.name(), field, spelling, false, new PageMemory(Long.MAX_VALUE));
+  }
+
   /// For a leaf at any depth, whose values are looked at and not saved.
   static ParquetColumn ofText(ParquetFile file, ParquetField leaf, PageMemory memory) {
     SchemaElement element = leaf.element();

@@ -1,5 +1,7 @@
 package reach.load.parquet;
 
+import static reach.load.row.ChangeColumns.NONE;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
@@ -10,9 +12,11 @@ import reach.load.input.BadInput;
 import reach.load.input.Input;
 import reach.load.input.Ranges;
 import reach.load.input.ReadOptions;
+import reach.load.row.ChangeColumns;
 import reach.load.row.IdColumns;
 import reach.load.row.JsonCell;
 import reach.load.row.PairCheck;
+import reach.load.row.RowChange;
 import reach.load.row.RowSink;
 import reach.load.row.Schema;
 import reach.load.row.SegmentLists;
@@ -20,6 +24,7 @@ import reach.load.row.SegmentLists;
 /// Reads Parquet.
 public final class ParquetRows {
   private static final int ROWS_BETWEEN_PROGRESS = 1024;
+  private static final JsonCell NO_CELL = new JsonCell.Text("");
 
   /// Four files may be read at once, each with a page packed and unpacked.
   private static final long LARGEST_OTHER_PAGE = Runtime.getRuntime().maxMemory() / 10;
@@ -66,6 +71,12 @@ public final class ParquetRows {
     if (ops != null && ops.isList()) {
       throw BadInput.opNotText();
     }
+    ChangeColumns change = columns.change();
+    ParquetColumn days =
+        change.day != NONE && columns.isStored(change.day)
+            ? ParquetColumn.ofTimes(file, fields.get(change.day))
+            : null;
+    ParquetColumn versions = change.version == NONE ? null : reader(file, change.version);
     new ParquetOthers(
             file,
             columns.others(),
@@ -88,7 +99,7 @@ public final class ParquetRows {
       String household = next(households, columns.household()).household(name(columns.household()));
       pairs.checkRecord(
           names, columns, household, cell instanceof JsonCell.Items ? List.of() : ids);
-      sink.row(household, ids, columns.hasOp() && nextRemoves(ops));
+      sink.row(household, ids, nextChange(ops, days, versions));
       if (row % ROWS_BETWEEN_PROGRESS == 0) {
         sink.progress(file.start() + (long) (row * bytesPerRow));
       }
@@ -96,10 +107,18 @@ public final class ParquetRows {
     return rows;
   }
 
-  private boolean nextRemoves(@Nullable ParquetColumn ops) throws IOException {
-    JsonCell op = next(ops, columns.op());
-    columns.startRow(op);
-    return op.removes();
+  /// Every reader moves on, also where its cell is not needed.
+  private RowChange nextChange(
+      @Nullable ParquetColumn ops, @Nullable ParquetColumn days, @Nullable ParquetColumn versions)
+      throws IOException {
+    ChangeColumns change = columns.change();
+    JsonCell op = next(ops, change.op);
+    JsonCell day = next(days, change.day);
+    JsonCell version = next(versions, change.version);
+    if (columns.hasOp()) {
+      columns.startRow(op);
+    }
+    return change.of(column -> column == change.op ? op : column == change.day ? day : version);
   }
 
   private BitSet removalsIn(ParquetFile group) throws IOException {
@@ -123,6 +142,9 @@ public final class ParquetRows {
   }
 
   private JsonCell next(@Nullable ParquetColumn reader, int column) throws IOException {
-    return reader == null ? new JsonCell.Text(columns.constant(column)) : reader.nextCell();
+    if (reader != null) {
+      return reader.nextCell();
+    }
+    return column == NONE ? NO_CELL : new JsonCell.Text(columns.constant(column));
   }
 }

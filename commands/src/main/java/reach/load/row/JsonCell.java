@@ -66,16 +66,16 @@ public sealed interface JsonCell {
     return listed ? lists.split(id(column)) : List.of(id(column));
   }
 
-  default boolean removes() {
+  default Op op() {
     if (this instanceof Text(String text)) {
-      return IdColumns.removes(text);
+      return Op.of(text);
     }
     throw BadInput.opNotText();
   }
 
   /// Whether this cell of the op column says to add. It refuses nothing.
   default boolean adds() {
-    return this instanceof Text(String text) && IdColumns.adds(text);
+    return this instanceof Text(String text) && Op.adds(text);
   }
 
   private static JsonCell single(JsonParser parser) {

@@ -19,7 +19,7 @@ public interface RowSink {
         public void atRow(long row) {}
 
         @Override
-        public void row(String household, List<String> segments, boolean removes) {}
+        public void row(String household, List<String> segments, RowChange change) {}
 
         @Override
         public void flush() {}
@@ -44,9 +44,7 @@ public interface RowSink {
 
   /// Takes a row whole or, if an ID is bad, throws [reach.load.input.BadInput] and takes none of
   /// it.
-  ///
-  /// @param removes whether its op column says so
-  void row(String household, List<String> segments, boolean removes);
+  void row(String household, List<String> segments, RowChange change);
 
   /// Sends the rows that it has taken, since the next may be long in coming.
   void flush();

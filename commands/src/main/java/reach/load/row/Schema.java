@@ -1,5 +1,8 @@
 package reach.load.row;
 
+import static reach.load.row.ChangeColumns.NONE;
+import static reach.load.row.ChangeColumns.VERSION;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -101,24 +104,37 @@ public final class Schema {
     boolean listed =
         options.listSeparator() != null || MANY_SEGMENTS.contains(plain(all.get(segment)));
     List<String> values = List.copyOf(constants.values());
-    int op = opColumn(names, all);
+    int op = namedColumn(options.opColumn, "op", names, all);
     if (op == segment || op == household) {
       throw new BadInput("one column cannot hold both an ID and the op");
     }
+    // A row of JSON that removes may leave its day out.
+    String dayName = options.dayColumn;
+    String lack =
+        op != NONE && dayName != null && matching(all, dayName, List.of()).isEmpty()
+            ? lacking(dayName, "day", names)
+            : null;
+    int day = lack == null ? namedColumn(dayName, "day", names, all) : NONE;
+    if (day != NONE && List.of(segment, household, op).contains(day)) {
+      throw new BadInput("the day needs a column of its own");
+    }
+    int version = op == NONE || isIgnored(VERSION) ? NONE : all.indexOf(VERSION);
+    var change = new ChangeColumns(op, day, version, lack);
     boolean mayAdd = !options.remove && !options.erasing;
     var others =
-        new OtherColumns(all, List.of(segment, household, op), mayAdd, options, changeCodes);
-    others.setRowAdds(op == IdColumns.NO_OP);
+        new OtherColumns(all, List.of(segment, household, op, day), mayAdd, options, changeCodes);
+    others.setRowAdds(op == NONE);
     for (int constant = 0; constant < values.size(); constant++) {
       others.check(names.size() + constant, values.get(constant));
     }
     exportPartitions.forEach(
         (name, inExport) -> {
-          if (op == IdColumns.NO_OP || !OtherColumns.isFlag(name)) {
+          if (op == NONE || !OtherColumns.isFlag(name)) {
             changeCodes.judgeWhole(name, inExport);
           }
         });
-    return Optional.of(new IdColumns(segment, household, op, listed, names.size(), values, others));
+    return Optional.of(
+        new IdColumns(segment, household, change, listed, names.size(), values, others));
   }
 
   /// A constant is a rival to a stored column, unless it is that column's copy in the path.
@@ -154,7 +170,8 @@ public final class Schema {
   private boolean isUsed(String column) {
     return !segments(List.of(column)).isEmpty()
         || !households(List.of(column)).isEmpty()
-        || (options.opColumn != null && plain(options.opColumn).equals(plain(column)))
+        || Stream.of(options.opColumn, options.dayColumn)
+            .anyMatch(named -> named != null && plain(named).equals(plain(column)))
         || isIgnored(column);
   }
 
@@ -225,18 +242,22 @@ public final class Schema {
   }
 
   /// @param all the stored columns, and then the constants
-  private int opColumn(List<String> stored, List<String> all) {
-    if (options.opColumn == null) {
-      return IdColumns.NO_OP;
+  private static int namedColumn(
+      @Nullable String name, String role, List<String> stored, List<String> all) {
+    if (name == null) {
+      return NONE;
     }
-    List<Integer> found = matching(stored, options.opColumn, List.of());
-    found = found.isEmpty() ? matching(all, options.opColumn, List.of()) : found;
+    List<Integer> found = matching(stored, name, List.of());
+    found = found.isEmpty() ? matching(all, name, List.of()) : found;
     if (found.isEmpty()) {
-      throw new BadInput(
-          "it has the columns %s, and --op-column names %s"
-              .formatted(BadInput.quote(stored), BadInput.quote(options.opColumn)));
+      throw new BadInput(lacking(name, role, stored));
     }
-    return only(found, all, "op");
+    return only(found, all, role);
+  }
+
+  private static String lacking(String name, String role, List<String> stored) {
+    return "it has the columns %s, and --%s-column names %s"
+        .formatted(BadInput.quote(stored), role, BadInput.quote(name));
   }
 
   private static String stem(@Nullable Path path) {

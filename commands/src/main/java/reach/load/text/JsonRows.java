@@ -158,7 +158,7 @@ public final class JsonRows {
     JsonCell cell = cell(columns, columns.segment());
     List<String> ids = cell.segments(shape.name(columns.segment()), columns.listed(), lists);
     pairs.checkRecord(shape.names, columns, household, cell instanceof Items ? List.of() : ids);
-    sink.row(household, ids, columns.hasOp() && cell(columns, columns.op()).removes());
+    sink.row(household, ids, columns.change().of(column -> cell(columns, column)));
   }
 
   private void noteAbsentList(long line, IdColumns columns) {

@@ -17,6 +17,7 @@ import reach.load.row.BracketList;
 import reach.load.row.IdColumns;
 import reach.load.row.Ids;
 import reach.load.row.JsonCell;
+import reach.load.row.Op;
 import reach.load.row.PairCheck;
 import reach.load.row.RowSink;
 import reach.load.row.Schema;
@@ -169,7 +170,7 @@ public final class TextRows {
   private boolean removesByItsLastCell(CsvRecord row) {
     return (options.erasing
             || options.remove
-            || (columns.hasOp() && !IdColumns.adds(cell(row, columns.op()))))
+            || (columns.hasOp() && !Op.adds(cell(row, columns.op()))))
         && (columns.holdsId(row.getFieldCount() - 1) || shape.runsOn(row));
   }
 
@@ -220,7 +221,7 @@ public final class TextRows {
         }
       }
     }
-    sink.row(household, ids, columns.hasOp() && IdColumns.removes(cell(row, columns.op())));
+    sink.row(household, ids, columns.change().of(column -> new JsonCell.Text(cell(row, column))));
   }
 
   private void checkOtherCells(CsvRecord row) {
@@ -303,7 +304,7 @@ public final class TextRows {
     }
     if (again.segment() != columns.segment()
         || again.household() != columns.household()
-        || again.op() != columns.op()
+        || !again.change().all().equals(columns.change().all())
         || again.listed() != columns.listed()) {
       throw secondHeader(row);
     }

@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -42,6 +44,23 @@ class ParquetTest {
     Path parquet = write("SELECT 'a' AS segment, 123 AS household", "");
     Path csv = Files.writeString(folder.resolve("a.csv"), "segment,household\na,123\n");
     assertThat(Loaded.files(parquet, csv).saved()).containsExactly("a>123", "a>123");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DATE", "TIMESTAMP", "TIMESTAMP_MS", "TIMESTAMP_NS", "TEXT"})
+  void aChangeFeedIsDatedByAColumnOfDatesOrTimes(String type) throws Exception {
+    LocalDate day = LocalDate.now(ZoneOffset.UTC).minusDays(3);
+    String feed =
+        """
+        SELECT unnest(['a', 'b', 'a']) AS segment, 7 AS household,
+          unnest(['update_postimage', 'delete', 'update_preimage']) AS _change_type,
+          5::BIGINT AS _commit_version, '%s 23:59:59'::TIMESTAMP::%s AS _commit_timestamp"""
+            .formatted(day, type);
+    assertThat(
+            Loaded.file(
+                    write(feed, ""), "--op-column=_change_type", "--day-column=_commit_timestamp")
+                .saved())
+        .containsExactly("-b>7", "a>7@" + day);
   }
 
   @Test

@@ -48,9 +48,17 @@ def read(file, default=""):
     return file.read_text() if file.exists() else default
 
 
+def broker_of(settings):
+    """Its folder. One with a file `password` lets in only those who give that."""
+    folder = pathlib.Path(settings["bootstrap.servers"])
+    if (folder / "password").exists() and settings.get("sasl.password") != (folder / "password").read_text():
+        raise KafkaException("SASL authentication failed")
+    return folder
+
+
 class Consumer:
     def __init__(self, settings):
-        self.folder = pathlib.Path(settings["bootstrap.servers"])
+        self.folder = broker_of(settings)
         self.resets = settings["auto.offset.reset"] != "error"
         self.offsets = self.folder / "offsets" / settings["group.id"]
         self.member = self.folder / "members" / settings["group.id"]

@@ -1,7 +1,7 @@
 import pathlib
 from types import SimpleNamespace
 
-from . import read
+from . import broker_of, read
 
 OffsetSpec = SimpleNamespace(earliest=lambda: "earliest", latest=lambda: "latest")
 
@@ -16,7 +16,7 @@ def done(**fields):
 
 class AdminClient:
     def __init__(self, settings):
-        self.folder = pathlib.Path(settings["bootstrap.servers"])
+        self.folder = broker_of(settings)
 
     def describe_configs(self, resources):
         settings = {"cleanup.policy": SimpleNamespace(value=read(self.folder / "policy", "delete"))}

@@ -1,0 +1,220 @@
+package reach.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.ZoneOffset.UTC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import reach.load.row.Op;
+import reach.load.row.RowChange;
+
+/// Days from a column, and Delta's change feed.
+class FeedsTest {
+  private static final String DELTA = "segment,household,_change_type,_commit_version\n";
+  private static final String UNVERSIONED = "segment,household,_change_type\n";
+  private static final String OP = "--op-column=_change_type";
+
+  private final LocalDate seen = LocalDate.now(UTC).minusDays(5);
+
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @CsvSource({
+    "#, 0",
+    "#T23:59:59.999Z, 0",
+    "# 09:30, 0",
+    "# 23:00:00 UTC, 0",
+    "#T23:00:00-05:00, 1",
+    "# 01:00:00.5+02, -1",
+    "#T01:00:00+0530, -1",
+    "basic, 0",
+    "seconds, 0",
+    "seconds000000, 0"
+  })
+  void aDateOrATimeGivesItsDayInUtc(String form, int later) {
+    String cell =
+        form.replace("#", seen.toString())
+            .replace("basic", seen.toString().replace("-", ""))
+            .replace("seconds", String.valueOf(seen.toEpochDay() * 86_400 + 86_399));
+    assertThat(
+            Loaded.text("segment,household,seen\na,h1," + cell + "\n", "--day-column=seen").saved())
+        .containsExactly("a>h1@" + seen.plusDays(later));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "NULL",
+        "01/02/2026",
+        "46000",
+        "2026-02-30",
+        "2026-01-05 09:30 EST",
+        "1970-01-01",
+        "9999-12-31"
+      })
+  void aDoubtfulDaySavesNothing(String cell) {
+    String csv = "segment,household,seen\na,h1,%s\na,h2,%s\n".formatted(seen, cell);
+    assertThat(Loaded.text(csv, "--day-column=seen").refusal()).contains("line 3", "the day");
+  }
+
+  @Test
+  void aDayMayBeInJsonOrAPartitionAndOnlyAnAddNeedsOne() throws IOException {
+    String json =
+        """
+        {"segment": "a", "household": 1, "op": "remove"}
+        {"segment": "a", "household": 2, "op": "add", "seen": "%s"}
+        """
+            .formatted(seen);
+    assertThat(Loaded.text(json, "--day-column=seen", "--op-column=op").saved())
+        .containsExactly("-a>1", "a>2@" + seen);
+    assertThat(Loaded.text(json, "--day-column=sean", "--op-column=op").refusal())
+        .contains("line 2", "--day-column names");
+    Path partition = Files.createDirectory(dir.resolve("dt=" + seen));
+    Files.writeString(partition.resolve("a.csv"), "segment,household\na,1\n");
+    assertThat(Loaded.file(dir, "--day-column=dt").saved()).containsExactly("a>1@" + seen);
+  }
+
+  @Test
+  void batchesOfManyDaysGiveWhatTheRowsWouldInTurn() throws IOException {
+    var random = new Random(1);
+    Map<String, String> expected = new HashMap<>();
+    var csv = new StringBuilder("segment,household,op,seen\n");
+    for (int row = 0; row < 20_000; row++) {
+      String pair = "s" + random.nextInt(9) + ">h" + random.nextInt(900);
+      boolean removes = random.nextInt(3) == 0;
+      LocalDate day = seen.minusDays(random.nextInt(20));
+      csv.append(pair.replace('>', ',')).append(removes ? ",remove," : ",add," + day).append('\n');
+      apply((removes ? "-" : "") + pair + "@" + day, expected);
+    }
+    Path file = Files.writeString(dir.resolve("a.csv"), csv);
+    Map<String, String> saved = new HashMap<>();
+
+    var options = Loaded.options("--op-column=op", "--day-column=seen");
+    new Loader(List.of(file), InputStream.nullInputStream(), options)
+        .load(
+            (batch, day) -> {
+              List<String> rows = new ArrayList<>();
+              long count = Loaded.save(batch, rows);
+              synchronized (saved) {
+                rows.forEach(row -> apply(row + "@" + day, saved));
+              }
+              return count;
+            },
+            4,
+            Progress.NONE);
+
+    assertThat(saved).isNotEmpty().isEqualTo(expected);
+  }
+
+  private static void apply(String change, Map<String, String> days) {
+    String[] parts = change.split("@", -1);
+    if (change.startsWith("-")) {
+      days.remove(parts[0].substring(1));
+    } else {
+      days.merge(parts[0], parts[1], (one, other) -> one.compareTo(other) > 0 ? one : other);
+    }
+  }
+
+  @Test
+  void aPreimageIsPassedOverOnlyWhereThePairStays() {
+    String rows =
+        """
+        a,h1,insert
+        a,h1,update_preimage
+        a,h1,update_postimage
+        a,h2,update_preimage
+        a,h3,update_preimage
+        b,h2,update_postimage
+        a,h3,update_postimage
+        b,h2,update_preimage
+        c,h2,update_postimage
+        a,h1,delete
+        """;
+    assertThat(Loaded.text(UNVERSIONED + rows, OP).saved())
+        .containsExactly("a>h1", "a>h1", "-a>h2", "b>h2", "a>h3", "-b>h2", "c>h2", "-a>h1");
+  }
+
+  @Test
+  void aCommitsRowsMayComeInAnyOrder() throws IOException {
+    var random = new Random(2);
+    Set<String> table = new HashSet<>();
+    Set<String> loaded = new HashSet<>();
+    var csv = new StringBuilder(DELTA);
+    for (int version = 0; version < 200; version++) {
+      List<String> rows = new ArrayList<>();
+      for (String pair : table.stream().sorted().filter(_ -> random.nextInt(4) == 0).toList()) {
+        table.remove(pair);
+        rows.add(pair + (random.nextBoolean() ? ",delete," : ",update_preimage,") + version);
+      }
+      for (int tries = 0; tries < 9; tries++) {
+        String pair = "s" + random.nextInt(5) + ",h" + random.nextInt(9);
+        if (table.add(pair)) {
+          rows.add(pair + (random.nextBoolean() ? ",insert," : ",update_postimage,") + version);
+        }
+      }
+      Collections.shuffle(rows, random);
+      rows.forEach(row -> csv.append(row).append('\n'));
+    }
+
+    for (String row : Loaded.file(Files.writeString(dir.resolve("a.csv"), csv), OP).saved()) {
+      String pair = row.replace("-", "").replace('>', ',');
+      boolean _ = row.startsWith("-") ? loaded.remove(pair) : loaded.add(pair);
+    }
+
+    assertThat(loaded).isNotEmpty().isEqualTo(table);
+  }
+
+  @Test
+  void rowsWhoseOrderIsInDoubtSaveNothing() throws IOException {
+    assertThat(Loaded.text(DELTA + "a,h1,delete,2\na,h1,insert,1\n", OP).refusal())
+        .contains("line 3", "sort the rows");
+    assertThat(
+            Loaded.text(UNVERSIONED + "a,h1,update_postimage\na,h1,update_preimage\n", OP)
+                .refusal())
+        .contains("line 3", "_commit_version");
+    Path later =
+        Files.writeString(dir.resolve("later.csv"), DELTA + "a,h1,delete,2\nb,h1,delete,2\n");
+    Path earlier = Files.writeString(dir.resolve("earlier.csv"), DELTA + "a,h1,insert,1\n");
+    var loader =
+        new Loader(List.of(later, earlier), InputStream.nullInputStream(), Loaded.options(OP));
+    assertThat(Loaded.of(loader).refusal())
+        .contains("earlier.csv", "commit 1 comes after commit 2");
+  }
+
+  @Test
+  void aCommitTooLongToHoldRefusesARemovalThatCouldUndoItsAdd() {
+    var commits = new DeltaCommits(2, 4);
+    List<PairChange> out = new ArrayList<>();
+    give(commits, Op.INSERT, "1", out);
+    give(commits, Op.INSERT, "2", out);
+    give(commits, Op.DELETE, "3", out);
+    assertThatThrownBy(() -> give(commits, Op.DELETE, "1", out)).hasMessageContaining("sort each");
+    List.of("4", "5", "6").forEach(household -> give(commits, Op.INSERT, household, out));
+    assertThatThrownBy(() -> give(commits, Op.DELETE, "7", out)).hasMessageContaining("sort each");
+    assertThat(out).hasSize(6);
+  }
+
+  private static void give(DeltaCommits commits, Op op, String household, List<PairChange> out) {
+    var pair = new PairChange(new byte[] {'a'}, household.getBytes(UTF_8), !op.adds(), null);
+    commits.add(List.of(pair), new RowChange(op, null, 1), out::add);
+  }
+}
