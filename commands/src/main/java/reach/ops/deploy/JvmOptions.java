@@ -33,6 +33,10 @@ public final class JvmOptions {
   /// A round waits for the slowest of all groups, so their pauses must be short.
   private static final String SHORT_PAUSES = "-XX:MaxGCPauseMillis=15";
 
+  /// A node loads no class that it will not need again, and looking for some took five sixths of
+  /// the pause that ends each marking. See journal/costs-of-a-call.md.
+  private static final String KEEP_CODE = "-XX:-ClassUnloadingWithConcurrentMark";
+
   /// Less inlining and fewer passes over loops, which take a third off the compilers' time.
   private static final List<String> LIGHT_OPTIMISER =
       List.of(
@@ -83,6 +87,7 @@ public final class JvmOptions {
     options.addAll(collector(member, blueprint));
     if (member.has(Role.SHARD)) {
       options.add(SHORT_PAUSES);
+      options.add(KEEP_CODE);
     }
     if (System.getProperty("os.name").equals("Linux")) {
       // Fewer TLB misses, for large arrays and for threads that wake with cold caches. Other JVMs

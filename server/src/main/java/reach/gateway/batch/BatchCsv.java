@@ -250,8 +250,17 @@ public final class BatchCsv {
   }
 
   private boolean namesColumn(int start, int length) {
-    return Arrays.equals(buffer, start, start + length, HOUSEHOLD, 0, HOUSEHOLD.length)
-        || Arrays.equals(buffer, start, start + length, SEGMENT, 0, SEGMENT.length);
+    return (length == HOUSEHOLD.length && isAt(start, HOUSEHOLD))
+        || (length == SEGMENT.length && isAt(start, SEGMENT));
+  }
+
+  /// For words this short, it takes a fraction of the time of [Arrays#equals].
+  private boolean isAt(int start, byte[] word) {
+    int same = 0;
+    while (same < word.length && buffer[start + same] == word[same]) {
+      same++;
+    }
+    return same == word.length;
   }
 
   /// Reads the third field, and returns whether it removes the pair.
@@ -261,8 +270,8 @@ public final class BatchCsv {
     }
     int start = ++position;
     int end = start + readField("op");
-    boolean removes = Arrays.equals(buffer, start, end, REMOVE, 0, REMOVE.length);
-    if (pastHeader && (removes || Arrays.equals(buffer, start, end, ADD, 0, ADD.length))) {
+    boolean removes = end - start == REMOVE.length && isAt(start, REMOVE);
+    if (pastHeader && (removes || (end - start == ADD.length && isAt(start, ADD)))) {
       return removes;
     }
     String found = new String(buffer, start, end - start, UTF_8);

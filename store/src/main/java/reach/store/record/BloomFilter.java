@@ -1,4 +1,6 @@
 package reach.store.record;
+import java.util.List;
+import java.util.ArrayList;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -9,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /// Says which pairs may have a record, of either sign. It is never stored.
 ///
 /// A pair sets up to five bits of one word. A run's filter is cut by key range into pieces that fit
-/// the processor's cache, so building it in order takes no cache misses.
+/// the processor's cache, so building it in order takes no cache misses. The pieces are kept in
+/// chunks, since a heap that is half full may need a full collection to find room for one array.
 ///
 /// With 10 bits a record it passes 2% of absent pairs, with 5 it passes 10%, and with 1, 63%.
 public final class BloomFilter {
@@ -23,6 +26,11 @@ public final class BloomFilter {
   public static final double HALVING_BITS = 1.5;
 
   private static final int PIECE_RECORDS = 1 << 15;
+
+  /// Just under whole regions of the heap, so that the collector neither copies a chunk nor wastes
+  /// much beside it.
+  private static final int CHUNK_WORDS = (2 << 20) / Long.BYTES - 8;
+
   private static final int STAGE = 512;
   private static final int MOST_BITS_SET = 5;
 
@@ -37,6 +45,7 @@ public final class BloomFilter {
   private final int pieces;
   private final int pieceRecords;
   private final int pieceWords;
+  private final int chunkPieces;
   private final long[] patterns;
   private final long[] hashes;
   private final Longs firsts = new Longs();
@@ -44,7 +53,7 @@ public final class BloomFilter {
   /// The share of its records that it tells apart. It passes every pair in the range of the rest.
   private final double covered;
 
-  private long[] words;
+  private final List<long[]> chunks = new ArrayList<>();
   private int room;
 
   private BloomFilter(long records, int pieceRecords, long bits) {
@@ -53,7 +62,7 @@ public final class BloomFilter {
     this.pieceRecords = pieceRecords;
     pieces = Math.toIntExact(Math.ceilDiv(records, pieceRecords));
     pieceWords = Math.toIntExact(Math.ceilDiv(bits, (long) pieces * Long.SIZE));
-    words = new long[Math.multiplyExact(pieces, pieceWords)];
+    chunkPieces = Math.max(1, CHUNK_WORDS / pieceWords);
     // A filter passes fewest when about half its bits are set.
     patterns =
         PATTERNS[
@@ -66,13 +75,17 @@ public final class BloomFilter {
     pieces = kept + 1;
     pieceRecords = source.pieceRecords;
     pieceWords = source.pieceWords;
+    chunkPieces = source.chunkPieces;
     patterns = source.patterns;
     hashes = source.hashes;
     bits = (long) pieces * pieceWords * Long.SIZE;
     covered = source.covered * kept / (source.firsts.size - (source.covered < 1 ? 1 : 0));
     firsts.addAll(source.firsts.values, 0, pieces);
-    words = Arrays.copyOf(source.words, pieces * pieceWords);
-    Arrays.fill(words, kept * pieceWords, words.length, -1);
+    chunks.addAll(source.chunks.subList(0, kept / chunkPieces));
+    int start = kept % chunkPieces * pieceWords;
+    long[] last = Arrays.copyOf(source.chunks.get(kept / chunkPieces), start + pieceWords);
+    Arrays.fill(last, start, last.length, -1);
+    chunks.add(last);
   }
 
   /// For [#addAscending]. It grows if it gets more records than expected.
@@ -84,7 +97,7 @@ public final class BloomFilter {
   /// For [#addInAnyOrder]. It passes more pairs if it gets more records than expected.
   public static BloomFilter ofAnyOrder(int expected) {
     var filter = new BloomFilter(expected, expected, (long) MOST_BITS_PER_RECORD * expected);
-    filter.firsts.add(0);
+    filter.beginPiece(0);
     return filter;
   }
 
@@ -114,19 +127,29 @@ public final class BloomFilter {
     for (int at = from, count; at < to; at += count) {
       if (room == 0) {
         room = pieceRecords;
-        firsts.add(records[at]);
-        if (firsts.size * pieceWords > words.length) {
-          words = Arrays.copyOf(words, (firsts.size + firsts.size / 8) * pieceWords);
-        }
+        beginPiece(records[at]);
       }
       count = Math.min(hashes.length, Math.min(to - at, room));
       room -= count;
-      add(records, at, count, (firsts.size - 1) * pieceWords);
+      add(records, at, count, (firsts.size - 1) % chunkPieces * pieceWords);
     }
+  }
+
+  private void beginPiece(long first) {
+    int place = firsts.size % chunkPieces;
+    int coming = firsts.size < pieces ? pieces - firsts.size : 1 + firsts.size / 8;
+    int length = Math.min(chunkPieces, place + coming) * pieceWords;
+    if (place == 0) {
+      chunks.add(new long[length]);
+    } else if (place * pieceWords == chunks.getLast().length) {
+      chunks.add(Arrays.copyOf(chunks.removeLast(), length));
+    }
+    firsts.add(first);
   }
 
   /// The words are found first, so that the loop which misses the cache is as short as can be.
   public void addInAnyOrder(long[] records) {
+    long[] words = chunks.getFirst();
     int[] places = new int[Math.min(records.length, hashes.length)];
     for (int from = 0; from < records.length; from += places.length) {
       int count = Math.min(places.length, records.length - from);
@@ -148,7 +171,7 @@ public final class BloomFilter {
     for (int i = 0; i < count; i++) {
       staged[i] = hash(staged[i]);
     }
-    long[] all = words;
+    long[] all = chunks.getLast();
     for (int i = 0; i < count; i++) {
       all[firstWord + wordOf(staged[i])] |= patternOf(staged[i]);
     }
@@ -160,15 +183,21 @@ public final class BloomFilter {
   /// @param keyHashes each key's [#hash]
   int select(long[] keys, long[] keyHashes, int from, int to, int[] selected, long[] scratch) {
     long[] starts = firsts.values;
-    int last = firsts.size - 1;
-    for (int i = from, piece = 0; i < to; i++) {
-      if (piece < last && starts[piece + 1] <= keys[i]) {
-        piece = Records.gallop(starts, piece + 2, last + 1, keys[i] + 1) - 1;
+    for (int start = from, end; start < to; start = end) {
+      int chunk = (Records.search(starts, 1, firsts.size, keys[start] + 1) - 1) / chunkPieces;
+      int first = chunk * chunkPieces;
+      int last = Math.min(first + chunkPieces, firsts.size) - 1;
+      end = last + 1 == firsts.size ? to : Records.gallop(keys, start, to, starts[last + 1]);
+      for (int i = start, piece = first; i < end; i++) {
+        if (piece < last && starts[piece + 1] <= keys[i]) {
+          piece = Records.gallop(starts, piece + 2, last + 1, keys[i] + 1) - 1;
+        }
+        selected[i] = (piece - first) * pieceWords + wordOf(keyHashes[i]);
       }
-      selected[i] = piece * pieceWords + wordOf(keyHashes[i]);
-    }
-    for (int i = from; i < to; i++) {
-      scratch[i] = words[selected[i]];
+      long[] words = chunks.get(chunk);
+      for (int i = start; i < end; i++) {
+        scratch[i] = words[selected[i]];
+      }
     }
     int count = 0;
     for (int i = from; i < to; i++) {
