@@ -80,6 +80,8 @@ public final class JvmOptions {
                 "-XX:MaxDirectMemorySize=768m",
                 // Or each thread that wrote a large array keeps a direct buffer of that size.
                 "-Djdk.nio.maxCachedBufferSize=1048576",
+                // Or loading classes sets off full collections. Nothing is reserved by it.
+                "-XX:MetaspaceSize=256m",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
                 // A busy disk can stall a write to the mapped counters, and every thread with it.

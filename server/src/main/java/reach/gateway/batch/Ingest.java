@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -106,8 +105,8 @@ public final class Ingest {
   private final Counter acknowledged;
 
   /// Parsing takes at most three quarters of the cores, which leaves some for plans.
-  private final Semaphore parsers =
-      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4), true);
+  private final ParserCores parsers =
+      new ParserCores(Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
 
   /// As last read. The catalog refuses a batch that was folded by outdated ones.
   private volatile @Nullable DigestSettings digestSettings;
@@ -296,7 +295,7 @@ public final class Ingest {
       throws IOException {
     IdRules rules = BatchOptions.idRules(exchange);
     boolean manySegments = BatchOptions.isOn(BatchOption.MANY_SEGMENTS, exchange);
-    var turn = new Turn(exchange.reservation());
+    var turn = new Turn(exchange.reservation(), exchange.context().req().getContentLengthLong());
     long load = loadOf(exchange);
     String prefix = load == LIVE ? "" : loadPrefixes.of(load, exchange.deadline());
     Runnable checkOpColumn =
@@ -413,9 +412,13 @@ public final class Ingest {
   /// never while it waits for its client, for memory or for the catalog.
   private final class Turn {
     private final AdmissionQueue.Reservation reservation;
+    private final long declaredBytes;
+    private final long arrivalNanos = System.nanoTime();
+    private long readBytes;
     private boolean held;
 
-    Turn(AdmissionQueue.Reservation reservation) {
+    Turn(AdmissionQueue.Reservation reservation, long declaredBytes) {
+      this.declaredBytes = declaredBytes;
       this.reservation = reservation;
     }
 
@@ -445,6 +448,7 @@ public final class Ingest {
         public int read(byte[] into, int offset, int length) throws IOException {
           give();
           int count = wire.readNBytes(into, offset, length);
+          readBytes += count;
           take();
           return count == 0 && length > 0 ? -1 : count;
         }
@@ -452,7 +456,7 @@ public final class Ingest {
     }
 
     void take() {
-      parsers.acquireUninterruptibly();
+      parsers.acquire(arrivalNanos, Math.max(declaredBytes, readBytes)).join();
       held = true;
     }
 

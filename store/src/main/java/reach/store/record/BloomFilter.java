@@ -1,8 +1,8 @@
 package reach.store.record;
-import java.util.List;
-import java.util.ArrayList;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
