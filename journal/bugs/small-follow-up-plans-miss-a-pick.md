@@ -31,7 +31,7 @@ The second only changes which sample a plan gets. Two plans of one theme on `wid
 ## What lost
 
 - **Stronger screens.** With 16 times the shared hits, one of the six was still under 95%, for half as many pairs again.
-- **A limit of 3%** gave a worst of 99.0% in the first row, but cost the standard mix on `deep` and `flat` 10% more pairs. With 4% it is 3% and 4%.
+- **A limit of 3%** gave a worst of 99.1% in the first row, but cost the standard mix on `deep` and `flat` 10% more pairs. With 4% it is 3% and 4%.
 - **Moving only the screens** would leave samples of rows, which serve as screens, on the old stretch. It was not built.
 - **Turning the circle for any name** would take nearly all plans off the stretch that the shards keep in memory.
 
