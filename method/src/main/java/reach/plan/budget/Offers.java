@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import reach.plan.Best;
@@ -15,9 +17,16 @@ import reach.plan.pick.Shortlist;
 /// shortlist is chosen. Their order never shows.
 ///
 /// @param kinds equal for likely copies; empty if those are not known
-/// @param byName breaks ties
-@SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-record Offers(int[] segments, int[] prices, float[] households, int[] kinds, IntComparator byName) {
+/// @param byName breaks ties, by price first
+/// @param ladders those made so far, by their money, as most bars have the same
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record Offers(
+    int[] segments,
+    int[] prices,
+    float[] households,
+    int[] kinds,
+    IntComparator byName,
+    Map<Double, int[]> ladders) {
   static final int BYTES_EACH = 40;
 
   /// A guess may be too high, so a segment seems to fit up to this many times the money.
@@ -34,10 +43,15 @@ record Offers(int[] segments, int[] prices, float[] households, int[] kinds, Int
 
   private static final int RUNGS_PER_HALVING = 3;
   private static final int ON_A_RUNG = 3;
+  private static final int SPARSE = 16;
   private static final int FORECASTS = 8;
 
   /// What a plan might be.
   record Forecast(double worth, double reach) {}
+
+  Offers(int[] segments, int[] prices, float[] households, int[] kinds, IntComparator byName) {
+    this(segments, prices, households, kinds, byName, new HashMap<>());
+  }
 
   Offers withHouseholds(IntToDoubleFunction ofSegment) {
     float[] others = new float[segments.length];
@@ -59,11 +73,14 @@ record Offers(int[] segments, int[] prices, float[] households, int[] kinds, Int
 
   /// As [#best], with only the best of each kind, so that copies leave room for others.
   int[] bestKinds(Bar bar, int count) {
-    IntComparator order = byScore(bar);
+    IntComparator order = byScore(place -> bar.scoreOf(households[place], prices[place]));
     Int2IntOpenHashMap bestOfKind = new Int2IntOpenHashMap();
     for (int place = 0; place < kinds.length; place++) {
       if (isOfUse(place, bar)) {
-        bestOfKind.mergeInt(kinds[place], place, (a, b) -> order.compare(a, b) < 0 ? a : b);
+        int other = bestOfKind.getOrDefault(kinds[place], -1);
+        if (other < 0 || order.compare(place, other) < 0) {
+          bestOfKind.put(kinds[place], place);
+        }
       }
     }
     Best best = new Best(count, order);
@@ -92,12 +109,7 @@ record Offers(int[] segments, int[] prices, float[] households, int[] kinds, Int
     }
     int least = Math.max(1, SizeTable.sizeAtRank(scores, scores.length, count));
     Best best =
-        new Best(
-            count,
-            (a, b) ->
-                scores[a] != scores[b]
-                    ? scores[b] - scores[a]
-                    : byName.compare(segments[a], segments[b]));
+        new Best(count, (a, b) -> scores[a] != scores[b] ? scores[b] - scores[a] : inOrder(a, b));
     for (int place = 0; place < scores.length; place++) {
       if (scores[place] >= least) {
         best.offer(place);
@@ -111,13 +123,16 @@ record Offers(int[] segments, int[] prices, float[] households, int[] kinds, Int
         && bar.leastCost(households[place], prices[place]) <= MAY_FIT * bar.money();
   }
 
-  private IntComparator byScore(Bar bar) {
+  private IntComparator byScore(IntToDoubleFunction score) {
     return (a, b) -> {
-      int order =
-          Double.compare(
-              bar.scoreOf(households[b], prices[b]), bar.scoreOf(households[a], prices[a]));
-      return order != 0 ? order : byName.compare(segments[a], segments[b]);
+      int order = Double.compare(score.applyAsDouble(b), score.applyAsDouble(a));
+      return order != 0 ? order : inOrder(a, b);
     };
+  }
+
+  /// As `byName`, which would look the prices up again.
+  private int inOrder(int a, int b) {
+    return prices[a] != prices[b] ? prices[a] - prices[b] : byName.compare(segments[a], segments[b]);
   }
 
   private int[] withinMeans(int[] places, Bar bar) {
@@ -129,19 +144,31 @@ record Offers(int[] segments, int[] prices, float[] households, int[] kinds, Int
     return Arrays.copyOf(places, count);
   }
 
-  /// For each of many sums of money up to a bar's, the largest segments that cost about so much.
-  /// They spend whatever the best picks leave.
-  int[] ladder(Bar bar) {
-    IntComparator largest = byScore(bar.withWorth(Double.POSITIVE_INFINITY));
+  /// For each of many sums of money up to so much, the largest segments that cost about that. They
+  /// spend whatever the best picks leave.
+  int[] ladder(double money) {
+    return ladders.computeIfAbsent(money, this::newLadder);
+  }
+
+  private int[] newLadder(double money) {
     Best[] rungs = new Best[RUNGS];
-    Arrays.setAll(rungs, _ -> new Best(ON_A_RUNG, largest));
+    Arrays.setAll(rungs, _ -> new Best(ON_A_RUNG, byScore(place -> households[place])));
     double[] ends = new double[RUNGS + 1];
     Arrays.setAll(
-        ends, rung -> bar.money() * StrictMath.pow(2, (rung - RUNGS) / (double) RUNGS_PER_HALVING));
+        ends, rung -> money * StrictMath.pow(2, (rung - RUNGS) / (double) RUNGS_PER_HALVING));
+    // Under these, a rung has refused a segment.
+    float[] floors = new float[RUNGS];
     for (int place = 0; place < segments.length; place++) {
-      if (cost(place) > ends[0] && cost(place) <= ends[RUNGS]) {
-        int found = Arrays.binarySearch(ends, cost(place));
-        rungs[(found < 0 ? ~found : found) - 1].offer(place);
+      double cost = cost(place);
+      if (cost > ends[0] && cost <= ends[RUNGS]) {
+        int rung = 0;
+        for (int step = Integer.highestOneBit(RUNGS); step > 0; step /= 2) {
+          rung += cost > ends[Math.min(RUNGS, rung + step)] ? step : 0;
+        }
+        if (households[place] >= floors[rung]) {
+          floors[rung] = rungs[rung].wants(place) ? floors[rung] : households[place];
+          rungs[rung].offer(place);
+        }
       }
     }
     int[] places = Arrays.stream(rungs).map(Best::take).flatMapToInt(Arrays::stream).toArray();
@@ -150,11 +177,12 @@ record Offers(int[] segments, int[] prices, float[] households, int[] kinds, Int
 
   /// For each of some places, the cheapest that may be a copy of it.
   private int[] cheapestLike(int[] places) {
-    var cheapest = new Long2IntOpenHashMap();
+    // So sparse that a look-up of another likeness nearly always ends at its first slot.
+    var cheapest = new Long2IntOpenHashMap(SPARSE * places.length);
     Arrays.stream(places).forEach(place -> cheapest.put(likeness(place), place));
-    for (int place = 0; place < segments.length; place++) {
+    for (int place = 0; place < segments.length && places.length > 0; place++) {
       int other = cheapest.getOrDefault(likeness(place), place);
-      if (other != place && byName.compare(segments[place], segments[other]) < 0) {
+      if (other != place && inOrder(place, other) < 0) {
         cheapest.put(likeness(place), place);
       }
     }

@@ -66,6 +66,8 @@ final class PricedGreedy {
   /// A segment that is cheaper than this may lower what the included ones cost.
   private final int undercuts;
 
+  private final double open;
+
   private long work;
 
   /// @param sketch with the included segments' columns
@@ -99,6 +101,7 @@ final class PricedGreedy {
     for (int segment : list.only(include).segments) {
       take(afterIncluded, list.placeOf(segment), segments.length);
     }
+    open = list.sample.open() - (double) list.coveredBy(include) / list.sample.rate();
     undercuts =
         billing == Billing.LOWEST ? Arrays.stream(tariff.pricesOf(include)).max().orElse(0) : 0;
     weights = new double[segments.length];
@@ -136,8 +139,7 @@ final class PricedGreedy {
 
   /// The target's households that the included segments leave, or an estimate.
   double open() {
-    long reached = Arrays.stream(afterIncluded.paid).filter(price -> price != UNREACHED).count();
-    return list.sample.open() - (double) reached / list.sample.rate();
+    return open;
   }
 
   /// Whether a pick can lower what other picks' households pay.

@@ -270,7 +270,7 @@ final class Scout {
     double share = Math.min(1, draft.list().sample.open() / (double) problem.population());
     Offers whole = seen.offers().withHouseholds(segment -> share * bands.sizeAtMost(segment));
     int[] chosen =
-        SegmentLists.join(choose(undercutters.bySavings(), List.of(bar), 1), whole.ladder(bar));
+        SegmentLists.join(choose(undercutters.bySavings(), List.of(bar), 1), whole.ladder(bar.money()));
     int[] others = SegmentLists.without(seen.offers().segments(), chosen);
     return SegmentLists.join(chosen, enoughOf(undercutters.selfPayingBySize(others, share)));
   }
@@ -320,7 +320,7 @@ final class Scout {
       int count = (int) (breadth * (LISTED_PER_SLOT * bar.slots() + LISTED_BESIDES));
       lists.add(offers.best(bar, count));
       lists.add(offers.bestKinds(bar, count / 2));
-      lists.add(offers.ladder(bar));
+      lists.add(offers.ladder(bar.money()));
     }
     return SegmentLists.join(lists.toArray(int[][]::new));
   }

@@ -19,6 +19,7 @@ import reach.question.Segments;
 import reach.sketch.Arc;
 import reach.sketch.Lists;
 import reach.sketch.Marked;
+import reach.wire.Radix;
 
 /// Measures what each of many rivals holds of a sample of the households that some picks leave. It
 /// reads their rows, which also tell copies apart. If those are too long, the shards also count.
@@ -116,10 +117,9 @@ record Screener(Context context, Tariff tariff, PriceBands bands) {
     context.memory.grow(Memory.Use.SCREEN, (long) Offers.BYTES_EACH * rivals.length);
     context.noteChoiceOn(arc);
     IntArrayList hits = new IntArrayList(rivals.length);
-    for (int from = 0; from < rivals.length; from += Question.Shares.MAX_LABELS) {
-      int[] some =
-          Arrays.copyOfRange(
-              rivals, from, Math.min(rivals.length, from + Question.Shares.MAX_LABELS));
+    int page = Question.Shares.mostWithoutADraft();
+    for (int from = 0; from < rivals.length; from += page) {
+      int[] some = Arrays.copyOfRange(rivals, from, Math.min(rivals.length, from + page));
       var question = new Question.Shares(sampler.audience(), new int[0], some, arc);
       for (long count : context.source.shares(question, 1, /* background= */ false)) {
         hits.add((int) count);
@@ -127,8 +127,15 @@ record Screener(Context context, Tariff tariff, PriceBands bands) {
     }
     int[] kinds = new int[rivals.length];
     int[] shown = rows.offers().segments();
-    for (int place = 0; place < shown.length; place++) {
-      kinds[Arrays.binarySearch(rivals, shown[place])] = rows.offers().kinds()[place];
+    // Sorted, so that one pass finds each among the rivals.
+    long[] keys = new long[shown.length];
+    Arrays.setAll(keys, place -> (long) shown[place] << Integer.SIZE | place);
+    int at = 0;
+    for (long key : Radix.sortByHighHalf(keys, keys.length)) {
+      while (rivals[at] != key >>> Integer.SIZE) {
+        at++;
+      }
+      kinds[at] = rows.offers().kinds()[(int) key];
     }
     return new Sighting(
         offers(rivals, hits.toIntArray(), kinds, arc.rate()),
