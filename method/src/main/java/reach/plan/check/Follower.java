@@ -46,8 +46,11 @@ public final class Follower {
   /// later step. It is as high as it can be if that adds only this share to the plan's reach.
   private static final double CUTOFF_EXCESS = 0.015;
 
-  /// A cutoff that leaves the plan in doubt is lowered to this part.
+  /// A cutoff that leaves the plan in doubt is lowered to this part, less a few households.
+  /// Lowering a small one by only one at a time would take a leg for each.
   private static final double LOWER_CUTOFF = 0.7;
+
+  private static final int FEW_HOUSEHOLDS = 2;
 
   /// A tight bound would leave a plan at just the promise. So it asks for this share while each leg
   /// betters the plan by [#RISING], and of the target's size if it has no finished plan.
@@ -173,7 +176,7 @@ public final class Follower {
           return best();
         }
       } else {
-        cutoff = (long) (LOWER_CUTOFF * (double) cutoff);
+        cutoff = Math.max(0, (long) (LOWER_CUTOFF * (double) cutoff) - FEW_HOUSEHOLDS);
         if (!affords(
             Gains.costToOpen(problem, cutoff, degree) + gains.costToCover((double) sum(taken)))) {
           return best();

@@ -33,6 +33,9 @@ public record Sampler(Context context, int[] fixed, double households) {
   /// The groups get a longer list in the order in which they store it.
   private static final int LONG_LIST = 16_384;
 
+  /// A page is not asked for if it would not fit even with this share of the last one's pairs.
+  private static final double LIGHT_PAGE = 0.8;
+
   /// A pair is held in its column, and in the replies or in greedy's copy.
   static final int BYTES_PER_PAIR = 8;
 
@@ -216,7 +219,7 @@ public record Sampler(Context context, int[] fixed, double households) {
       }
       length += ((Stretch) page).arc().length();
       censusLength += ((Question.Census) page.tallies().getFirst()).arc().length();
-      return true;
+      return (double) pairs + LIGHT_PAGE * (double) added <= (double) budget;
     }
   }
 }
