@@ -42,6 +42,10 @@ public final class Follower {
   /// twice the last.
   private static final double FIRST_SPRINT = 5;
 
+  /// Each leg may read all the contenders' lists again, so the first sprint also costs at least this
+  /// part of that.
+  private static final double OF_THE_SUMS = 1 / 6.0;
+
   /// Candidates under the cutoff are not followed, and the bound takes it for greedy's gain at each
   /// later step. It is as high as it can be if that adds only this share to the plan's reach.
   private static final double CUTOFF_EXCESS = 0.015;
@@ -113,6 +117,14 @@ public final class Follower {
         + Race.costOfTarget(context);
   }
 
+  /// Whether a plan like this draft would be followed whatever its rows cost, if ties put it in
+  /// doubt.
+  public static boolean admitsAtOnce(Context context, Draft draft) {
+    double rate = draft.sample().rate();
+    long[] gains = Arrays.stream(draft.covers()).map(gain -> Math.round(gain / rate)).toArray();
+    return new FollowerGate(context, draft.outcome(draft.picks(), Counts.exact(gains))).admitsAtOnce();
+  }
+
   /// Whether the pool's mean segment is like both some picks and its largest segments.
   public static boolean isCrowd(Context context, int[] picks) {
     Candidates pool = context.problem.pool();
@@ -146,7 +158,10 @@ public final class Follower {
     if (!taken.isEmpty() && isShown(share, gains, Long.MAX_VALUE)) {
       return best();
     }
-    double budget = FIRST_SPRINT * context.budgets.cheapPairs();
+    double budget =
+        Math.max(
+            FIRST_SPRINT * context.budgets.cheapPairs(),
+            OF_THE_SUMS * gains.costToCover((double) first.counts().reach()));
     for (int legs = 1; ; legs++, budget *= 2) {
       Gains.Leaders racers = gains.leaders(Math.min(budget, Sprint.mostPairs(context)));
       List<Entry> draft = sprint(racers);

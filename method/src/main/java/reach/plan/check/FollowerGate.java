@@ -63,15 +63,12 @@ final class FollowerGate {
 
   /// The length of a covered household's row, or nothing if the plan is too dear to follow.
   Optional<Double> admit() {
-    boolean vast = isVastCrowd();
-    long cutoff = Follower.cutoffOf(problem, plan);
-    if (Race.costOfTarget(context) < TARGET_PAIRS * limit
-        && (hasFewContenders() || (vast && pool.pairsAtMost() < VAST_PAIRS * limit))
-        && Double.isFinite(Gains.costToOpen(problem, cutoff, 0))) {
+    if (admitsAtOnce()) {
       return Optional.of(problem.meanDegree());
     }
+    long cutoff = Follower.cutoffOf(problem, plan);
     double usual = CROWD_PAIRS * limit;
-    double most = vast ? FAMILY_PAIRS * context.budgets.cheapPairs() : usual;
+    double most = isVastCrowd() ? FAMILY_PAIRS * context.budgets.cheapPairs() : usual;
     if (!Follower.isCrowd(context, ownPicks)
         || Gains.costToOpen(problem, cutoff, 0) + Race.costOfTarget(context) >= most) {
       return Optional.empty();
@@ -83,6 +80,13 @@ final class FollowerGate {
     double degree = new Census(degrees, arc.rate()).degree(Double.MAX_VALUE);
     double cost = Gains.costToOpen(problem, cutoff, degree) + reach * (Race.ROW_COST + degree);
     return cost < most && (cost < usual || showsFamily()) ? Optional.of(degree) : Optional.empty();
+  }
+
+  /// Whether the contenders' lists are so short that the rows' length does not matter.
+  boolean admitsAtOnce() {
+    return Race.costOfTarget(context) < TARGET_PAIRS * limit
+        && (hasFewContenders() || (isVastCrowd() && pool.pairsAtMost() < VAST_PAIRS * limit))
+        && Double.isFinite(Gains.costToOpen(problem, Follower.cutoffOf(problem, plan), 0));
   }
 
   /// Whether one count of the contenders costs under [Budgets#trialPairs], or half of that if the

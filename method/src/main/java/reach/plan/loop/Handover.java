@@ -60,11 +60,11 @@ final class Handover {
       return false;
     }
     double following = Follower.costAfter(context, draft);
-    return following < limit
-        && (following < SCREENS * cost
-            || (covered < MOST_COVERED
-                && Follower.isCrowd(context, draft.ownPicks())
-                && Guard.stake(context, draft) >= MUCH_AT_STAKE));
+    return following < Math.min(limit, SCREENS * cost)
+        || (covered < MOST_COVERED
+            && Follower.isCrowd(context, draft.ownPicks())
+            && (following < limit || Follower.admitsAtOnce(context, draft))
+            && Guard.stake(context, draft) >= MUCH_AT_STAKE);
   }
 
   /// Call it once with each draft that is not good enough.
