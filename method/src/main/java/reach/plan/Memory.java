@@ -21,6 +21,8 @@ public final class Memory {
     SCREEN,
     /// The shortlist of a plan with a budget, and its rows. It outlasts an ordinary plan.
     PRICED,
+    /// The last counts of such a plan's rivals, which outlast one too.
+    COUNTED,
     /// The bitmaps of one race.
     RACE
   }
@@ -69,10 +71,10 @@ public final class Memory {
     return held[use.ordinal()];
   }
 
-  /// Gives back all but the pool's sets and a priced shortlist.
+  /// Gives back all but the pool's sets and what a priced plan keeps.
   public void dropSamples() {
     Arrays.stream(Use.values())
-        .filter(use -> use != Use.POOL && use != Use.PRICED)
+        .filter(use -> use != Use.POOL && use != Use.PRICED && use != Use.COUNTED)
         .forEach(use -> hold(use, 0));
   }
 

@@ -91,7 +91,7 @@ final class Scout {
     this.tariff = tariff;
     this.bands = bands;
     problem = context.problem;
-    screener = new Screener(context, tariff, bands);
+    screener = new Screener(context, tariff, bands, new RivalCounter(context));
   }
 
   /// As if each segment had its fair share of the target.

@@ -1,6 +1,5 @@
 package reach.plan.budget;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.Optional;
@@ -23,7 +22,7 @@ import reach.wire.Radix;
 
 /// Measures what each of many rivals holds of a sample of the households that some picks leave. It
 /// reads their rows, which also tell copies apart. If those are too long, the shards also count.
-record Screener(Context context, Tariff tariff, PriceBands bands) {
+record Screener(Context context, Tariff tariff, PriceBands bands, RivalCounter counter) {
   /// A cap may hide this share of the reach.
   private static final double HIDDEN = 0.003;
 
@@ -55,7 +54,7 @@ record Screener(Context context, Tariff tariff, PriceBands bands) {
     context.noteChoiceOn(drawn.sample().arc());
     Sighting rows = ofRows(draft, drawn, rivals);
     return rows.cutShort() && !rivals.cardinalityExceeds(MOST_COUNTED)
-        ? counted(rows, sampler, rivals.toArray(), context.circle.atRate(rate))
+        ? counted(rows, sampler, rivals, context.circle.atRate(rate))
         : rows;
   }
 
@@ -113,18 +112,11 @@ record Screener(Context context, Tariff tariff, PriceBands bands) {
   }
 
   /// Adds the counts on a longer arc to what some rows showed.
-  private Sighting counted(Sighting rows, Sampler sampler, int[] rivals, Arc arc) {
+  private Sighting counted(Sighting rows, Sampler sampler, RoaringBitmap all, Arc arc) {
+    int[] rivals = all.toArray();
     context.memory.grow(Memory.Use.SCREEN, (long) Offers.BYTES_EACH * rivals.length);
     context.noteChoiceOn(arc);
-    IntArrayList hits = new IntArrayList(rivals.length);
-    int page = Question.Shares.mostWithoutADraft();
-    for (int from = 0; from < rivals.length; from += page) {
-      int[] some = Arrays.copyOfRange(rivals, from, Math.min(rivals.length, from + page));
-      var question = new Question.Shares(sampler.audience(), new int[0], some, arc);
-      for (long count : context.source.shares(question, 1, /* background= */ false)) {
-        hits.add((int) count);
-      }
-    }
+    int[] hits = counter.hits(sampler, all, arc);
     int[] kinds = new int[rivals.length];
     int[] shown = rows.offers().segments();
     // Sorted, so that one pass finds each among the rivals.
@@ -138,7 +130,7 @@ record Screener(Context context, Tariff tariff, PriceBands bands) {
       kinds[at] = rows.offers().kinds()[(int) key];
     }
     return new Sighting(
-        offers(rivals, hits.toIntArray(), kinds, arc.rate()),
+        offers(rivals, hits, kinds, arc.rate()),
         arc.rate(),
         1,
         /* cutShort= */ false,
