@@ -132,7 +132,9 @@ record Offers(
 
   /// As `byName`, which would look the prices up again.
   private int inOrder(int a, int b) {
-    return prices[a] != prices[b] ? prices[a] - prices[b] : byName.compare(segments[a], segments[b]);
+    return prices[a] != prices[b]
+        ? prices[a] - prices[b]
+        : byName.compare(segments[a], segments[b]);
   }
 
   private int[] withinMeans(int[] places, Bar bar) {

@@ -270,7 +270,8 @@ final class Scout {
     double share = Math.min(1, draft.list().sample.open() / (double) problem.population());
     Offers whole = seen.offers().withHouseholds(segment -> share * bands.sizeAtMost(segment));
     int[] chosen =
-        SegmentLists.join(choose(undercutters.bySavings(), List.of(bar), 1), whole.ladder(bar.money()));
+        SegmentLists.join(
+            choose(undercutters.bySavings(), List.of(bar), 1), whole.ladder(bar.money()));
     int[] others = SegmentLists.without(seen.offers().segments(), chosen);
     return SegmentLists.join(chosen, enoughOf(undercutters.selfPayingBySize(others, share)));
   }

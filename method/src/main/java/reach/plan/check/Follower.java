@@ -42,8 +42,8 @@ public final class Follower {
   /// twice the last.
   private static final double FIRST_SPRINT = 5;
 
-  /// Each leg may read all the contenders' lists again, so the first sprint also costs at least this
-  /// part of that.
+  /// Each leg may read all the contenders' lists again, so the first sprint also costs at least
+  /// this part of that.
   private static final double OF_THE_SUMS = 1 / 6.0;
 
   /// Candidates under the cutoff are not followed, and the bound takes it for greedy's gain at each
@@ -122,7 +122,8 @@ public final class Follower {
   public static boolean admitsAtOnce(Context context, Draft draft) {
     double rate = draft.sample().rate();
     long[] gains = Arrays.stream(draft.covers()).map(gain -> Math.round(gain / rate)).toArray();
-    return new FollowerGate(context, draft.outcome(draft.picks(), Counts.exact(gains))).admitsAtOnce();
+    return new FollowerGate(context, draft.outcome(draft.picks(), Counts.exact(gains)))
+        .admitsAtOnce();
   }
 
   /// Whether the pool's mean segment is like both some picks and its largest segments.
