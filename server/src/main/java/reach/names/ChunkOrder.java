@@ -8,7 +8,7 @@ import java.util.function.IntPredicate;
 import org.roaringbitmap.BitmapContainer;
 import org.roaringbitmap.Container;
 
-/// The numbers of one full chunk, sorted by name. Immutable.
+/// The numbers of one full chunk, or of a stretch of one, sorted by name. Immutable.
 final class ChunkOrder {
   private static final int KEY_BYTES = 5;
 
@@ -23,24 +23,23 @@ final class ChunkOrder {
   private final int first;
   private final char[] order;
 
-  /// @param order what [#sort(NameText, int)] gives
-  ChunkOrder(NameText text, int chunk, char[] order) {
+  /// @param order what [#sort(NameText, int, int)] gives
+  ChunkOrder(NameText text, int first, char[] order) {
     this.text = text;
+    this.first = first;
     this.order = order;
-    first = chunk * CHUNK;
   }
 
-  /// For each rank, the name's place in the chunk.
-  static char[] sort(NameText text, int chunk) {
-    int first = chunk * CHUNK;
-    long[] keys = new long[CHUNK];
+  /// For each rank, the name's place among so many from `first` on.
+  static char[] sort(NameText text, int first, int count) {
+    long[] keys = new long[count];
     Arrays.setAll(keys, index -> index);
     // Each read checks the name, and the sort needs it once for every few bytes that it shares.
-    byte[][] names = new byte[CHUNK][];
+    byte[][] names = new byte[count][];
     Arrays.setAll(names, index -> text.bytes(first + index));
-    sort(names, keys, 0, CHUNK, 0);
-    char[] order = new char[CHUNK];
-    for (int rank = 0; rank < CHUNK; rank++) {
+    sort(names, keys, 0, count, 0);
+    char[] order = new char[count];
+    for (int rank = 0; rank < count; rank++) {
       order[rank] = (char) keys[rank];
     }
     return order;
@@ -49,7 +48,7 @@ final class ChunkOrder {
   /// Visits each name that has one of the prefixes. Each search starts where the last ended.
   void match(SortedPrefixes prefixes, Visitor visitor) {
     int rank = 0;
-    for (int next = 0; next < prefixes.size() && rank < CHUNK; next++) {
+    for (int next = 0; next < prefixes.size() && rank < order.length; next++) {
       rank = gallop(rank, prefixes, next, 0);
       int end = gallop(rank, prefixes, next, 1);
       while (rank < end && visitor.visit(next, first + order[rank])) {
@@ -59,7 +58,7 @@ final class ChunkOrder {
     }
   }
 
-  /// Visits the members that follow a name, in order, for as long as the visitor returns true.
+  /// For a full chunk. Visits the members that follow a name, in order, for as long as the visitor returns true.
   void visitAfter(Container members, byte[] after, IntPredicate visitor) {
     int rank = 0;
     for (int high = after.length == 0 ? 0 : CHUNK; rank < high; ) {
@@ -80,9 +79,9 @@ final class ChunkOrder {
   private int gallop(int from, SortedPrefixes prefixes, int prefix, int atLeast) {
     int low = from;
     int high = from;
-    for (int step = 1; high < CHUNK && prefixes.compare(name(high), prefix) < atLeast; step *= 4) {
+    for (int step = 1; high < order.length && prefixes.compare(name(high), prefix) < atLeast; step *= 4) {
       low = high + 1;
-      high = Math.min(CHUNK, high + step);
+      high = Math.min(order.length, high + step);
     }
     while (low < high) {
       int middle = (low + high) >>> 1;

@@ -1,5 +1,7 @@
 package reach.names;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import static reach.base.Checks.require;
 import static reach.names.NameText.CHUNK;
 
@@ -18,14 +20,19 @@ import org.roaringbitmap.BitmapContainer;
 import org.roaringbitmap.Container;
 import org.roaringbitmap.RoaringBitmap;
 
-/// Finds names by prefix. Full chunks are sorted and searched, unless the prefixes are many, and
-/// the rest is scanned. Recent results are kept, and extended over the names that arrived since.
+/// Finds names by prefix. Full chunks, and full stretches of the last, are sorted and searched
+/// unless the prefixes are many. The rest is scanned. Recent results are kept, and extended over the names that arrived since.
 final class PrefixIndex {
   private static final long CACHE_BYTES = 32 << 20;
   private static final long EXAMPLE_CACHE_BYTES = 4 << 20;
 
   /// Searching a chunk for more prefixes than this can take twice as long as a scan.
   private static final int MAX_SEARCHED_PREFIXES = 8_192;
+
+  /// The last chunk is sorted in so many stretches, each when a search first needs it.
+  private static final int STRETCHES = 16;
+
+  private static final int STRETCH = CHUNK / STRETCHES;
 
   /// Reading this many of a chunk's names costs no more than finding them in its order.
   private static final int FEW_MEMBERS = 256;
@@ -34,6 +41,10 @@ final class PrefixIndex {
   private final OrderCache cache;
   private final Queue<Runnable> toKeep = new ConcurrentLinkedQueue<>();
   private final List<ChunkOrder> sorted = new CopyOnWriteArrayList<>();
+
+  /// By their first numbers.
+  private final Map<Integer, ChunkOrder> stretches = new ConcurrentHashMap<>();
+
   private final Cache<List<String>, Matches> recent =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -65,11 +76,12 @@ final class PrefixIndex {
     }
     long digest = text.digest(chunk);
     char[] order = cache.find(chunk, digest).orElseGet(() -> sortAnew(chunk, digest));
-    return sorted.add(new ChunkOrder(text, chunk, order));
+    stretches.keySet().removeIf(first -> first / CHUNK <= chunk);
+    return sorted.add(new ChunkOrder(text, chunk * CHUNK, order));
   }
 
   private char[] sortAnew(int chunk, long digest) {
-    char[] order = ChunkOrder.sort(text, chunk);
+    char[] order = ChunkOrder.sort(text, chunk * CHUNK, CHUNK);
     toKeep.add(() -> cache.keep(chunk, digest, order));
     return order;
   }
@@ -90,6 +102,16 @@ final class PrefixIndex {
       checkpoint.run();
     }
     return sorted.get(fullChunk);
+  }
+
+  private ChunkOrder stretchFrom(int first) {
+    ChunkOrder known = stretches.get(first);
+    if (known != null) {
+      return known;
+    }
+    var order = new ChunkOrder(text, first, ChunkOrder.sort(text, first, STRETCH));
+    stretches.put(first, order);
+    return order;
   }
 
   RoaringBitmap find(List<String> prefixes, Runnable checkpoint) {
@@ -226,7 +248,13 @@ final class PrefixIndex {
         return;
       }
       int end = Math.min(to, (chunk + 1) * CHUNK);
-      for (int number = Math.max(from, chunk * CHUNK); number < end; number++) {
+      int number = Math.max(from, chunk * CHUNK);
+      if (number % STRETCH == 0 && prefixes.size() <= MAX_SEARCHED_PREFIXES / STRETCHES) {
+        for (; number + STRETCH <= end; number += STRETCH) {
+          stretchFrom(number).match(prefixes, visitor);
+        }
+      }
+      for (; number < end; number++) {
         int prefix = hashes.prefixOf(text.bytes(number));
         if (prefix >= 0) {
           visitor.visit(prefix, number);

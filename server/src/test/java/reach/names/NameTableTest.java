@@ -55,6 +55,27 @@ class NameTableTest {
     assertThat(table.sortChunk()).isFalse();
   }
 
+  /// One list is asked again and again, and the other is new each time.
+  @Test
+  void searchByPrefixFindsEveryNameWhileAChunkFills() {
+    var names = new NameList();
+    int count = NameText.CHUNK + 20_000;
+    Arena arena = Arena.ofAuto();
+    MemorySegment text = arena.allocate(8L * count, Long.BYTES);
+    MemorySegment locators = arena.allocate((long) NameText.LOCATOR_BYTES * count, Long.BYTES);
+    var table = new NameTable(() -> text, () -> locators, count, arena);
+    for (int size = 1; size <= count; size++) {
+      names.add((size - 1) % 7 + "/" + size);
+      table.addAll(names);
+      names.clear();
+      if (size % 8_192 == 0 || size % 9_001 == 0) {
+        int[] expected = IntStream.range(0, size).filter(number -> number % 7 == 3).toArray();
+        assertThat(table.withPrefixes(List.of("3/")).toArray()).isEqualTo(expected);
+        assertThat(table.withPrefixes(List.of("3/", "x" + size)).toArray()).isEqualTo(expected);
+      }
+    }
+  }
+
   @Property(tries = 200, seed = "1")
   void agreesWithAList(@ForAll("words") List<String> added, @ForAll("words") List<String> asked) {
     List<String> names = added.stream().distinct().toList();
