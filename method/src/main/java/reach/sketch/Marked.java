@@ -50,31 +50,31 @@ public record Marked(Lists lists, int[] marks) implements Sketch {
 
   /// Merges the same segments' columns of different households. The result is a list of each.
   public static int[][] mergeColumns(List<Marked> parts) {
-    Marked[] all = parts.toArray(Marked[]::new);
-    int[][] columns = new int[all[0].lists.size()][];
-    for (int place = 0; place < columns.length; place++) {
-      columns[place] = mergeColumn(all, place);
+    int[] next = new int[parts.getFirst().lists.size()];
+    for (Marked part : parts) {
+      Arrays.setAll(next, place -> next[place] + part.lists.length(place));
+    }
+    int[][] columns = new int[next.length][];
+    Arrays.setAll(columns, place -> new int[next[place]]);
+    Arrays.fill(next, 0);
+    int offset = 0;
+    for (Marked part : parts) {
+      part.appendTo(columns, offset, next);
+      offset += part.marks.length;
     }
     return columns;
   }
 
-  /// A new array is filled at once, while clearing it has left it in the processor's cache.
-  private static int[] mergeColumn(Marked[] parts, int place) {
-    int length = 0;
-    for (Marked part : parts) {
-      length += part.lists.length(place);
-    }
-    int[] column = new int[length];
-    int at = 0;
-    int offset = 0;
-    for (Marked part : parts) {
-      int[] entries = part.lists.entries();
-      for (int i = part.lists.start(place), end = part.lists.end(place); i < end; i++) {
+  private void appendTo(int[][] columns, int offset, int[] next) {
+    int[] entries = lists.entries();
+    for (int place = 0; place < columns.length; place++) {
+      int[] column = columns[place];
+      int at = next[place];
+      for (int i = lists.start(place), end = lists.end(place); i < end; i++) {
         column[at++] = entries[i] + offset;
       }
-      offset += part.marks.length;
+      next[place] = at;
     }
-    return column;
   }
 
   public static int[] marksOf(List<Marked> parts) {
