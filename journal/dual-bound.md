@@ -7,7 +7,7 @@ What sent plans there was the *stake*, which is what their picks lose to the pic
 
 ## The design
 
-`DualBound` is the Lagrangian bound of the list that the challenge would peel. It reads nothing, and takes about six passes, or 3 to 4 ms a plan.
+`DualBound` is the Lagrangian bound of the list that the challenge would peel. It reads nothing, and takes about six passes, or 3 to 4 ms a plan. It was [made cheaper](solver-on-live-data.md#the-dual-bound) later.
 A plan that it clears gets no search and no trial. Three conditions keep it from clearing too much:
 
 - **The gap is the lead that starts a race,** 1.5%. So no challenger from that list could have started one.

@@ -58,7 +58,8 @@ final class ChunkOrder {
     }
   }
 
-  /// For a full chunk. Visits the members that follow a name, in order, for as long as the visitor returns true.
+  /// For a full chunk. Visits the members that follow a name, in order, for as long as the visitor
+  /// returns true.
   void visitAfter(Container members, byte[] after, IntPredicate visitor) {
     int rank = 0;
     for (int high = after.length == 0 ? 0 : CHUNK; rank < high; ) {
@@ -79,7 +80,9 @@ final class ChunkOrder {
   private int gallop(int from, SortedPrefixes prefixes, int prefix, int atLeast) {
     int low = from;
     int high = from;
-    for (int step = 1; high < order.length && prefixes.compare(name(high), prefix) < atLeast; step *= 4) {
+    for (int step = 1;
+        high < order.length && prefixes.compare(name(high), prefix) < atLeast;
+        step *= 4) {
       low = high + 1;
       high = Math.min(order.length, high + step);
     }

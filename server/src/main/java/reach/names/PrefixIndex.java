@@ -1,7 +1,5 @@
 package reach.names;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import static reach.base.Checks.require;
 import static reach.names.NameText.CHUNK;
 
@@ -11,8 +9,10 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntPredicate;
@@ -21,7 +21,8 @@ import org.roaringbitmap.Container;
 import org.roaringbitmap.RoaringBitmap;
 
 /// Finds names by prefix. Full chunks, and full stretches of the last, are sorted and searched
-/// unless the prefixes are many. The rest is scanned. Recent results are kept, and extended over the names that arrived since.
+/// unless the prefixes are many. The rest is scanned. Recent results are kept, and extended over
+/// the names that arrived since.
 final class PrefixIndex {
   private static final long CACHE_BYTES = 32 << 20;
   private static final long EXAMPLE_CACHE_BYTES = 4 << 20;
