@@ -1,5 +1,6 @@
 package reach.sketch;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
@@ -26,15 +27,40 @@ public final class Greedy {
     boolean allows(int column, int households);
   }
 
+  /// See the fields of the same names.
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Stretches(int[][] arrays, int[] starts, int[] ends, int @Nullable [] room) {
+    static Stretches of(Lists columns) {
+      int[][] arrays = new int[columns.size()][];
+      Arrays.fill(arrays, columns.entries());
+      int[] starts = columns.starts();
+      return new Stretches(arrays, starts, Arrays.copyOfRange(starts, 1, starts.length), null);
+    }
+
+    static Stretches of(int[][] columns) {
+      int[] ends = new int[columns.length];
+      for (int column = 0; column < ends.length; column++) {
+        ends[column] = columns[column].length;
+      }
+      return new Stretches(columns.clone(), new int[ends.length], ends, Columns.roomFor(columns));
+    }
+  }
+
   /// A gain's *band* is its float without these low bits, so each doubling has four.
   private static final int BAND_SHIFT = 21;
 
   private static final int BANDS = 1 << (Float.SIZE - 1 - BAND_SHIFT);
   private static final int NONE = -1;
 
+  /// Each column's array, and the stretch of it that its last test left open.
+  private final int[][] open;
+
   private final int[] starts;
   private final int[] ends;
-  private final int[] open;
+
+  /// Where a column's first test puts what is left of it. Null if it may overwrite the column.
+  private final int @Nullable [] room;
+
   private final float[] weights;
   private final IntComparator tieOrder;
   private final byte[] covered;
@@ -58,18 +84,19 @@ public final class Greedy {
   private boolean stopped;
 
   private Greedy(
-      Lists columns, float[] weights, int households, IntComparator tieOrder, Permit permit) {
+      Stretches columns, float[] weights, int households, IntComparator tieOrder, Permit permit) {
     this.permit = permit;
-    starts = columns.starts();
-    ends = Arrays.copyOfRange(starts, 1, starts.length);
-    open = columns.entries();
+    open = columns.arrays;
+    starts = columns.starts;
+    ends = columns.ends;
+    room = columns.room;
     this.weights = weights;
     this.tieOrder = tieOrder;
     covered = new byte[households];
-    testedAfter = new int[columns.size()];
-    nextWaiting = new int[columns.size()];
+    testedAfter = new int[open.length];
+    nextWaiting = new int[open.length];
     Arrays.fill(firstWaiting, NONE);
-    for (int column = 0; column < columns.size(); column++) {
+    for (int column = 0; column < open.length; column++) {
       file(column);
     }
   }
@@ -81,15 +108,21 @@ public final class Greedy {
   /// @param tieOrder of columns with equal gains, the first in this order is taken
   public static List<Pick> pick(
       Lists columns, float[] weights, int households, int k, IntComparator tieOrder) {
-    return new Greedy(columns, weights, households, tieOrder, (_, _) -> true).run(k);
+    return new Greedy(Stretches.of(columns), weights, households, tieOrder, (_, _) -> true).run(k);
   }
 
-  /// The same with no weights, up to the first step that is not permitted.
+  /// The same, but it leaves the columns as they are.
+  public static List<Pick> pick(
+      int[][] columns, float[] weights, int households, int k, IntComparator tieOrder) {
+    return new Greedy(Stretches.of(columns), weights, households, tieOrder, (_, _) -> true).run(k);
+  }
+
+  /// The first with no weights, up to the first step that is not permitted.
   public static Start pickWhile(
       Lists columns, int households, int k, IntComparator tieOrder, Permit permit) {
     float[] weights = new float[columns.size()];
     Arrays.fill(weights, 1);
-    Greedy greedy = new Greedy(columns, weights, households, tieOrder, permit);
+    Greedy greedy = new Greedy(Stretches.of(columns), weights, households, tieOrder, permit);
     List<Pick> picks = greedy.run(k);
     int[] left = new int[columns.size()];
     for (int column = 0; column < left.length; column++) {
@@ -186,7 +219,7 @@ public final class Greedy {
           boolean single = ends[column] - starts[column] == 1;
           if (single) {
             firsts.mergeInt(
-                open[starts[column]], column, (a, b) -> tieOrder.compare(a, b) < 0 ? a : b);
+                open[column][starts[column]], column, (a, b) -> tieOrder.compare(a, b) < 0 ? a : b);
           }
           return single;
         });
@@ -206,14 +239,25 @@ public final class Greedy {
     if (testedAfter[column] == picks.size()) {
       return;
     }
+    if (room != null && testedAfter[column] == 0) {
+      ends[column] = moveOpen(column, room);
+      open[column] = Arrays.copyOf(room, ends[column]);
+    } else {
+      ends[column] = moveOpen(column, open[column]);
+    }
     testedAfter[column] = picks.size();
+  }
+
+  /// Writes the households that are still open from the column's start on, and returns their end.
+  private int moveOpen(int column, int[] target) {
+    int[] households = open[column];
     int kept = starts[column];
     for (int i = kept, end = ends[column]; i < end; i++) {
-      int household = open[i];
-      open[kept] = household;
+      int household = households[i];
+      target[kept] = household;
       kept += 1 - covered[household];
     }
-    ends[column] = kept;
+    return kept;
   }
 
   private void take(int column) {
@@ -221,7 +265,7 @@ public final class Greedy {
       stopped = true;
       return;
     }
-    int[] households = Arrays.copyOfRange(open, starts[column], ends[column]);
+    int[] households = Arrays.copyOfRange(open[column], starts[column], ends[column]);
     for (int household : households) {
       covered[household] = 1;
     }
