@@ -102,13 +102,13 @@ class BitmapCacheTest {
   }
 
   @Test
-  void aBitmapOutlastsTheRecentChangesWhileOtherDenseListsAreRead() throws IOException {
+  void aBitmapOutlastsTheRecentChangesWhileOtherListsAreRead() throws IOException {
     var buffer = new PairBuffer();
     try (Store store = open(12_000)) {
       for (int turn = 0; turn <= 60; turn++) {
         store.apply(List.of(randomPairs(turn, 300, FIRST_HOUSEHOLDS, SEGMENTS, false)));
         try (SnapshotReader reader = store.read(store.applied())) {
-          reader.readLists(new int[] {turn % 60 == 0 ? 0 : 1}, 0, BUCKETS, buffer);
+          reader.readLists(new int[] {turn % 60 == 0 ? 0 : SEGMENTS}, 0, BUCKETS, buffer);
         }
       }
     }

@@ -58,14 +58,18 @@ final class BitmapCache {
     return entries.containsKey(segment);
   }
 
-  /// Appends a range of a list to a buffer as a bitmap, or else returns false.
-  boolean read(
-      int segment, MinorRange range, LayeredView view, IntUnaryOperator numbersIn, PairBuffer out) {
+  /// Keeps the lists that nobody reads within reach of the recent changes, and lets older changes go.
+  void catchUp(LayeredView view) {
     for (DenseList idle : takeDue(view)) {
       synchronized (idle) {
         idle.advance(view.snapshot(), recentAfter(view.memory()));
       }
     }
+  }
+
+  /// Appends a range of a list to a buffer as a bitmap, or else returns false.
+  boolean read(
+      int segment, MinorRange range, LayeredView view, IntUnaryOperator numbersIn, PairBuffer out) {
     DenseList list = find(segment);
     if (list == null) {
       return false;

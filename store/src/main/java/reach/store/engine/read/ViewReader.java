@@ -311,6 +311,7 @@ public final class ViewReader implements SnapshotReader {
     var range = MinorRange.ofBuckets(firstBucket, endBucket);
     long least =
         layers.isRecent() ? BitmapCache.leastSize(tables.households().numbers()) : Long.MAX_VALUE;
+    caches.bitmaps().catchUp(layers);
     var unread = new BitSet();
     for (int place = 0; place < segments.length; place++) {
       if (tables.sizes().of(segments[place]) >= least) {
