@@ -93,3 +93,4 @@ Reads from a real disk, and production's density, were not measured; the same pa
 The last three were not built. Each could save at most its row, and has a price while the runs and the cache stay as they are.
 Without merging, reads no longer check that a pair's records add up, and lists come unsorted, which needs the new replies. A prototype's stamped memtable took four times the heap, which only deleting the cache repays.
 So they belong with flat runs, which can keep the filter, and the decoder for old runs.
+[Bitmaps and pieces](bitmaps-and-pieces.md) came next.

@@ -58,7 +58,8 @@ final class BitmapCache {
     return entries.containsKey(segment);
   }
 
-  /// Keeps the lists that nobody reads within reach of the recent changes, and lets older changes go.
+  /// Keeps the lists that nobody reads within reach of the recent changes, and lets older changes
+  /// go.
   void catchUp(LayeredView view) {
     for (DenseList idle : takeDue(view)) {
       synchronized (idle) {
