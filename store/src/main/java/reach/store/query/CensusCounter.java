@@ -20,7 +20,7 @@ final class CensusCounter {
       members.forEachBatch(
           households -> {
             scanner.checkpoint();
-            for (int degree : scanner.reader.degrees(households)) {
+            for (int degree : scanner.degrees(households)) {
               add(degree, 1, counts);
             }
           });

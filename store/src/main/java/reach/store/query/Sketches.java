@@ -168,7 +168,7 @@ final class Sketches {
     members.forEachBatch(
         numbers -> {
           scanner.checkpoint();
-          int[] found = reader.degrees(numbers);
+          int[] found = scanner.degrees(numbers);
           for (int i = 0; i < numbers.length; i++) {
             weight[0] += found[i] == 0 ? 0 : Sketch.weightOf(found[i] <= cap ? found[i] : 0, 1);
             if (found[i] > 0 && weight[0] <= most) {

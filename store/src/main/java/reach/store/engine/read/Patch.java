@@ -9,6 +9,7 @@ import reach.store.record.Records;
 /// A few changes to one decoded list or row, in any order. A pair may have several. It is reused,
 /// by one thread.
 final class Patch {
+  static final boolean VEC = Tune.of("vec", 0) == 1;
   /// Each is the low half of its record with the top bit flipped, so that they sort as ints.
   private int[] changes = new int[64];
 
@@ -42,9 +43,18 @@ final class Patch {
       do {
         sum += Records.sign(changes[i++]);
       } while (i < size && minorAt(i) == minor);
-      int stop = MinorRange.advance(minors, next, to, minor);
+      int stop = next;
+      if (VEC) {
+        stop += VectorMinors.copyBelow(minors, next, to, minor, out, at);
+        at += stop - next;
+        while (stop < to && minors[stop] < minor) {
+          out[at++] = minors[stop++];
+        }
+      } else {
+      stop = MinorRange.advance(minors, next, to, minor);
       System.arraycopy(minors, next, out, at, stop - next);
       at += stop - next;
+      }
       int present = stop < to && minors[stop] == minor ? 1 : 0;
       next = stop + present;
       sum += present;
