@@ -12,7 +12,7 @@ The machine was a Xeon with AVX-512, and had two to four times as many busy thre
 
 ## Result
 
-Nothing was tuned on these requests, except in the last row. Each figure is one run.
+The seeds are new, except at 2B for new targets and for a one-core node's caches. Each figure is one run.
 
 | times cheaper than 0.8.0 | vector loops | now |
 |---|---|---|
@@ -38,9 +38,9 @@ The profile was flat: no method had 8%. So the pairs of lists were counted by ho
 
 | a list has one household in | lists, about | share of the pairs at 200M | at 2B |
 |---|---|---|---|
-| 32 or fewer | 40 to 150 | 40% | 35% |
-| 32 to 256 | 500 to 1,000 | 45% | 50% |
-| more | the rest | 15% | 15% |
+| 32 or fewer | 130 | 38% | 34% |
+| 32 to 256 | 1,600 | 48% | 51% |
+| more | the rest | 14% | 15% |
 
 A plan reads about 2,300 lists and 2,500 rows of a group. At 2B, most lists are read for a few buckets at the circle's start, and so were never cached. The floor is still [about 3 and 4.4 ms](vector-reads.md#the-roofline-and-what-is-left), against 12 and 35 to 46 here.
 
@@ -87,11 +87,11 @@ The earlier prototype has flat runs, a stamped memtable and no cache. On today's
 
 - At 200M, appending took 243 ns a change in place of about 90, and merging 256 against 137. With 16,000 changes for each plan that a replica answers, that is 4.3 ms a plan, and the reads save 3.9 over today's (calculated). At 2B they would save about 15.
 - It took 4.95 bytes a pair against 3.84 at 200M, and 4.74 against 3.79 at 2B.
-- A new codec within today's pages would not do. Decoding, checking and searching runs are 27% of the time at 2B, and 8% at 200M. The rest of its gain comes from not merging, the memtable, having no cache to keep, and tighter loops over the answers.
+- A new codec within today's pages would not do. Decoding, checking and searching runs were 30% of the vector loops' time at 2B, and 10% at 200M. The rest of its gain comes from not merging, the memtable, having no cache to keep, and tighter loops over the answers.
 
 So it is a new read path and a new memtable, and not a codec. It pays on large stores, and must first cost ingest no more.
 
 ## What is left
 
 At 200M, logging changes, merging spans and patching take about a fifth for every 10,000 changes a plan. Each of a group's replicas pays that, whatever its share of the plans, and misses by itself.
-Sending a group's plans to one replica while it has room could save a sixth (calculated). At 2B, misses are still about 40%, and packed entries would hold three to four times the pairs.
+Sending a group's plans to one replica while it has room could save a sixth (calculated). At 2B, misses are still nearly half, and packed entries would hold three to four times the pairs.
