@@ -94,4 +94,4 @@ So it is a new read path and a new memtable, and not a codec. It pays on large s
 ## What is left
 
 At 200M, logging changes, merging spans and patching take about a fifth for every 10,000 changes a plan. Each of a group's replicas pays that, whatever its share of the plans, and misses by itself.
-Sending a group's plans to one replica while it has room could save a sixth (calculated). At 2B, misses are still nearly half, and packed entries would hold three to four times the pairs.
+Sending a group's plans to one replica while it has room could save a sixth (calculated). At 2B, misses are still half, and packed entries would hold three to four times the pairs.
