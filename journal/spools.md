@@ -37,6 +37,17 @@ Floors are not in the view or in heartbeats, which would grow with the groups. A
 
 If every group lacks a replica, as after a restart of all nodes or while a domain is away, a spool is as large as its blocks, and writing it would double the log's work at the worst time. It is then written only past 10,000 blocks, to keep the list short.
 
+## One run
+
+Seven nodes with two groups ran on three cores, with one planner and 100,000 changes a second, which is a twentieth of the full rate. A node with one replica was dead for 15 minutes.
+
+| | |
+|---|---|
+| the log, sampled every 7 s | 16 to 35 MB throughout |
+| spools at the end | 718 MB, which is that group's half of the changes |
+| refusals | none |
+| from the node's start until the cluster was healthy | 70 s, from its own disk |
+
 ## Regrouping
 
 A spool's header gives its count of parts, like any block's, so it can be cut again for another number of groups.
