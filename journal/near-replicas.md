@@ -20,7 +20,16 @@ A far node now also gets twice its distance before it counts as silent. Otherwis
 
 ## Figures
 
-FIGURES
+Nine nodes in three sites, three planners and 20,000 changes a second. Each row is one run.
+
+| build | cores | median plan at 0 ms, s | at 80 ms |
+|---|---|---|---|
+| 0.8.0 | six | 0.05 | 0.63 |
+| near replicas | three | 0.11 | 0.40 |
+| the same again | three | 0.14 | 0.40 |
+| and the mark written during the rounds (`66cffcef`), on half the pairs | three | 0.11 | 0.38 |
+
+**The goal of 0.2 s more than one site is missed,** at 0.26 to 0.29. I expected the early mark to save a round trip. It showed no gain beyond the noise, and was not kept. The cause was not traced.
 
 ## Left as it is
 

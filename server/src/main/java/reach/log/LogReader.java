@@ -20,8 +20,9 @@ import reach.runtime.LongPoll;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
-/// A shard node's way into the log. It asks each group's home log node, or the next near one if that
-/// is far, or one of two others. Those are the next two of the ring, and move on along it with each poll that fails.
+/// A shard node's way into the log. It asks each group's home log node, or the next near one if
+/// that is far, or one of two others. Those are the next two of the ring, and move on along it with
+/// each poll that fails.
 ///
 /// A poll is given up after a fixed time, however much of its reply has come. So each one that
 /// fails makes the group's next replies smaller, down to parts of one slice, and each quick one

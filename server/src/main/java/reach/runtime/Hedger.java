@@ -1,6 +1,5 @@
 package reach.runtime;
 
-import java.util.stream.Stream;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.cluster.Address;
@@ -222,7 +222,9 @@ public final class Hedger {
       if (liveness.distanceNanos() > 0) {
         passedFar = true;
       } else if (!liveness.isUnreachable()) {
-        return passedFar ? Stream.concat(Stream.of(node), nodes.stream()).distinct().toList() : nodes;
+        return passedFar
+            ? Stream.concat(Stream.of(node), nodes.stream()).distinct().toList()
+            : nodes;
       }
     }
     return nodes;

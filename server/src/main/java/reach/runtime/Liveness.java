@@ -1,13 +1,13 @@
 package reach.runtime;
 
-import java.util.Arrays;
 import java.time.Duration;
+import java.util.Arrays;
 import reach.cluster.Address;
 import reach.rpc.Transport;
 
 /// Whether one node answers pings. Its I/O thread answers them however busy its workers are, which
-/// tells a paused or cut-off node from one that is working on a heavy request, and a far node from a
-/// busy one.
+/// tells a paused or cut-off node from one that is working on a heavy request, and a far node from
+/// a busy one.
 final class Liveness {
   private static final long UNANSWERED = Long.MAX_VALUE / 2;
 
@@ -89,8 +89,8 @@ final class Liveness {
     return Math.clamp(2 * distanceNanos, usual.silenceNanos(), RoundTrips.MAX_SILENCE_NANOS);
   }
 
-  /// The round trip to a far node, or 0 for one that is near or not yet known. Asking follows up
-  /// a slow ping, which a call to a far node soon causes.
+  /// The round trip to a far node, or 0 for one that is near or not yet known. Asking follows up a
+  /// slow ping, which a call to a far node soon causes.
   long distanceNanos() {
     if (lastPingWasFar) {
       measure();

@@ -177,7 +177,11 @@ final class ReplicaPolicy implements HedgePolicy {
         .map(
             peer ->
                 new Candidate(
-                    peer, shared.health(peer), isDetour(peer, free), costOf(peer, preferred), scheduler.drawLot()))
+                    peer,
+                    shared.health(peer),
+                    isDetour(peer, free),
+                    costOf(peer, preferred),
+                    scheduler.drawLot()))
         .min(
             Comparator.comparing(Candidate::health)
                 .thenComparing(Candidate::detour)

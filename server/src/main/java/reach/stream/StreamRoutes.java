@@ -1,6 +1,5 @@
 package reach.stream;
 
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import reach.base.Deadline;
 import reach.cluster.Address;
 import reach.cluster.Member;
@@ -115,7 +115,10 @@ public final class StreamRoutes {
             ? manifest.gateways().stream().filter(gateway -> gateway.name().equals(self))
             : Stream.empty();
     // A spare may have got a replica since the spares were listed.
-    return Stream.concat(hedger.nearFirst(servers).stream(), own).map(Member::rpc).distinct().toList();
+    return Stream.concat(hedger.nearFirst(servers).stream(), own)
+        .map(Member::rpc)
+        .distinct()
+        .toList();
   }
 
   private synchronized Survey survey() {
