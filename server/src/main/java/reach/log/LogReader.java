@@ -20,8 +20,8 @@ import reach.runtime.LongPoll;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
-/// A shard node's way into the log. It asks each group's home log node, or one of two others. Those
-/// are the next two of the ring, and move on along it with each poll that fails.
+/// A shard node's way into the log. It asks each group's home log node, or the next near one if that
+/// is far, or one of two others. Those are the next two of the ring, and move on along it with each poll that fails.
 ///
 /// A poll is given up after a fixed time, however much of its reply has come. So each one that
 /// fails makes the group's next replies smaller, down to parts of one slice, and each quick one
@@ -165,7 +165,7 @@ public final class LogReader {
     List<Member> unreachable = ring.stream().filter(host.hedger()::isUnreachable).toList();
     unreachable.forEach(server -> host.hedger().pingRarely(server.rpc()));
     return firstFew(
-        manifest.silentLast(ring).stream()
+        manifest.silentLast(host.hedger().nearFirst(ring)).stream()
             .sorted(Comparator.comparing(unreachable::contains))
             .toList());
   }

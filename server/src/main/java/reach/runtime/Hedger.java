@@ -1,5 +1,6 @@
 package reach.runtime;
 
+import java.util.stream.Stream;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -209,6 +210,22 @@ public final class Hedger {
     return candidates.stream()
         .sorted(Comparator.comparing(node -> costs.getOrDefault(node, 0L)))
         .toList();
+  }
+
+  /// The nodes in their order, except that the first near one goes before those that are far. So on
+  /// one site the order stays, and only the first is measured.
+  public List<Member> nearFirst(List<Member> nodes) {
+    boolean passedFar = false;
+    for (Member node : nodes) {
+      Liveness liveness = health.liveness(node.rpc());
+      liveness.measure();
+      if (liveness.distanceNanos() > 0) {
+        passedFar = true;
+      } else if (!liveness.isUnreachable()) {
+        return passedFar ? Stream.concat(Stream.of(node), nodes.stream()).distinct().toList() : nodes;
+      }
+    }
+    return nodes;
   }
 
   /// Whether a replica has lately been neither slow, silent nor refusing.

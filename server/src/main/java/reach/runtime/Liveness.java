@@ -1,15 +1,28 @@
 package reach.runtime;
 
+import java.util.Arrays;
 import java.time.Duration;
 import reach.cluster.Address;
 import reach.rpc.Transport;
 
 /// Whether one node answers pings. Its I/O thread answers them however busy its workers are, which
-/// tells a paused or cut-off node from one that is working on a heavy request.
+/// tells a paused or cut-off node from one that is working on a heavy request, and a far node from a
+/// busy one.
 final class Liveness {
   private static final long UNANSWERED = Long.MAX_VALUE / 2;
 
   private static final long SLOW_LINK_MEMORY_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /// A node is far once this many pings in a row have each taken this long.
+  private static final int PINGS_FOR_DISTANCE = 5;
+
+  private static final long FAR_NANOS = Duration.ofMillis(10).toNanos();
+
+  /// Between the pings that measure a node which seems near, is in doubt, and seems far.
+  private static final long NEAR_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final long DOUBT_PERIOD_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long FAR_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
 
   /// The usual round trip of a ping, over all nodes.
   static final class RoundTrips {
@@ -37,6 +50,11 @@ final class Liveness {
   private long heardAt;
   private long lastPingNanos;
   private long slowLinkUntil;
+  private final long[] roundTrips = new long[PINGS_FOR_DISTANCE];
+  private int oldestRoundTrip;
+  private volatile long distanceNanos;
+  private volatile boolean lastPingWasFar;
+  private volatile long measureAt;
 
   Liveness(Address address, Transport transport, Scheduler scheduler, RoundTrips usual) {
     this.address = address;
@@ -46,6 +64,7 @@ final class Liveness {
     pingedAt = now() - Timing.BRIEF_TIMEOUT.toNanos();
     heardAt = pingedAt;
     slowLinkUntil = pingedAt;
+    measureAt = pingedAt;
   }
 
   /// Whether the latest ping failed.
@@ -55,14 +74,35 @@ final class Liveness {
 
   /// Whether the latest ping failed or was late, or the present one is late.
   synchronized boolean isSilent() {
-    return Math.max(lastPingNanos, quietNanos()) > usual.silenceNanos();
+    return Math.max(lastPingNanos, quietNanos()) > silenceNanos();
   }
 
   /// Whether to give up on a call that is under way. A node that answered its last ping late is
   /// overloaded rather than gone, and a hedge would overload its peers too, so it gets longer.
   synchronized boolean seemsGone(int weight) {
-    long limit = Math.max(Math.min(weight, 2) * usual.silenceNanos(), 2 * lastPingNanos);
+    long limit = Math.max(Math.min(weight, 2) * silenceNanos(), 2 * lastPingNanos);
     return isUnreachable() || quietNanos() > limit;
+  }
+
+  /// Near nodes may be all that the usual round trip knows of.
+  private long silenceNanos() {
+    return Math.clamp(2 * distanceNanos, usual.silenceNanos(), RoundTrips.MAX_SILENCE_NANOS);
+  }
+
+  /// The round trip to a far node, or 0 for one that is near or not yet known. Asking follows up
+  /// a slow ping, which a call to a far node soon causes.
+  long distanceNanos() {
+    if (lastPingWasFar) {
+      measure();
+    }
+    return distanceNanos;
+  }
+
+  /// Keeps the distance current for a node whose calls cause no pings.
+  void measure() {
+    if (now() - measureAt >= 0) {
+      ping(0);
+    }
   }
 
   /// Notes a reply to any call.
@@ -104,7 +144,14 @@ final class Liveness {
     lastPingNanos = answered ? now() - pingedAt : UNANSWERED;
     if (answered) {
       usual.record(lastPingNanos);
+      roundTrips[oldestRoundTrip] = lastPingNanos;
+      oldestRoundTrip = (oldestRoundTrip + 1) % roundTrips.length;
+      long least = Arrays.stream(roundTrips).min().orElseThrow();
+      distanceNanos = least < FAR_NANOS ? 0 : least;
     }
+    lastPingWasFar = answered && lastPingNanos >= FAR_NANOS;
+    long ifFar = distanceNanos > 0 ? FAR_PERIOD_NANOS : DOUBT_PERIOD_NANOS;
+    measureAt = now() + (lastPingWasFar ? ifFar : NEAR_PERIOD_NANOS);
   }
 
   private long quietNanos() {

@@ -74,6 +74,11 @@ final class Peer {
     return load() + (long) fadedLatency() / NEW_CALL_NANOS * NEW_CALL_NANOS;
   }
 
+  /// How long its calls have lately taken.
+  synchronized long latencyNanos() {
+    return (long) fadedLatency();
+  }
+
   private double fadedLatency() {
     return latencyNanos * StrictMath.exp((latencyAt - clock.nanos()) / FADING_NANOS);
   }

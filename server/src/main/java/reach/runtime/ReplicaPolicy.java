@@ -13,7 +13,8 @@ import reach.cluster.Address;
 import reach.runtime.HedgedCall.Attempt;
 
 /// For queries, which cost from microseconds to seconds, so that no fixed delay suits them. It asks
-/// the healthiest replica with the least [Peer#cost], and another for one of five causes:
+/// the healthiest replica with the least [Peer#cost], but not a far one while a near one is quick.
+/// It asks another for one of five causes:
 ///
 /// - **refused:** no attempt is left open.
 /// - **silent:** no replica asked so far answers pings.
@@ -168,7 +169,7 @@ final class ReplicaPolicy implements HedgePolicy {
 
   /// The healthiest replica with the least cost. Equals draw lots.
   private Peer best(List<Peer> free) {
-    record Candidate(Peer peer, Health health, long cost, long lot) {}
+    record Candidate(Peer peer, Health health, boolean detour, long cost, long lot) {}
     free.stream().filter(peer -> peer.liveness.isSilent()).forEach(this::ping);
     Scheduler scheduler = shared.table.scheduler;
     Peer preferred = Collections.max(free, Comparator.comparingLong(this::rank));
@@ -176,13 +177,25 @@ final class ReplicaPolicy implements HedgePolicy {
         .map(
             peer ->
                 new Candidate(
-                    peer, shared.health(peer), costOf(peer, preferred), scheduler.drawLot()))
+                    peer, shared.health(peer), isDetour(peer, free), costOf(peer, preferred), scheduler.drawLot()))
         .min(
             Comparator.comparing(Candidate::health)
+                .thenComparing(Candidate::detour)
                 .thenComparingLong(Candidate::cost)
                 .thenComparingLong(Candidate::lot))
         .orElseThrow()
         .peer();
+  }
+
+  /// Whether a nearer replica has lately answered within twice the round trip that it saves. Once
+  /// the near ones are busier than that, all share the calls.
+  private boolean isDetour(Peer peer, List<Peer> free) {
+    long distance = peer.liveness.distanceNanos();
+    return distance > 0
+        && free.stream()
+            .filter(near -> 2 * near.liveness.distanceNanos() < distance)
+            .filter(near -> shared.health(near) == Health.GOOD)
+            .anyMatch(near -> near.latencyNanos() < 2 * (distance - near.liveness.distanceNanos()));
   }
 
   /// Rendezvous hashing: every node ranks the replicas alike for one affinity.

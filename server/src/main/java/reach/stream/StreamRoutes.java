@@ -1,5 +1,6 @@
 package reach.stream;
 
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -99,21 +100,22 @@ public final class StreamRoutes {
 
   private List<Address> servers(Groups section, int turn) {
     int group = section.numbers().get(turn % section.size());
-    var servers = new ArrayList<>(manifest.replicas(group).stream().map(Member::rpc).toList());
+    var servers = new ArrayList<>(manifest.replicas(group));
     Collections.rotate(servers, group + turn / section.size());
     if (section.size() > 1) {
       Survey known = survey();
       List<Member> free = known.spares;
       int relay = turn * known.sections.size() + Math.max(0, known.sections.indexOf(section));
       if (relay < RELAYS_PER_SPARE * free.size()) {
-        servers.addFirst(free.get(relay % free.size()).rpc());
+        servers.addFirst(free.get(relay % free.size()));
       }
-      manifest.gateways().stream()
-          .filter(gateway -> gateway.name().equals(self))
-          .forEach(gateway -> servers.add(gateway.rpc()));
     }
+    Stream<Member> own =
+        section.size() > 1
+            ? manifest.gateways().stream().filter(gateway -> gateway.name().equals(self))
+            : Stream.empty();
     // A spare may have got a replica since the spares were listed.
-    return servers.stream().distinct().toList();
+    return Stream.concat(hedger.nearFirst(servers).stream(), own).map(Member::rpc).distinct().toList();
   }
 
   private synchronized Survey survey() {

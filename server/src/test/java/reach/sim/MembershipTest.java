@@ -51,7 +51,10 @@ class MembershipTest {
         new Shape(7, 3, 4, 3, 1, 2, 7),
         cluster -> {
           SimNode missed = cluster.node("n3");
+          // The fourth log node gets a block only by a hedge.
+          cluster.network.lateCalls.put(List.of("n0", "n1", "log.put"), Duration.ofSeconds(1));
           cluster.await("a block", () -> !files(missed, SimNode.LOG).isEmpty());
+          cluster.network.lateCalls.clear();
           cluster.network.cut(cluster.raft.leader().toString(), "n3");
           cluster.network.cut("n3", cluster.raft.leader().toString());
           var blocks = files(missed, SimNode.LOG);

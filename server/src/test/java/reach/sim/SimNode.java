@@ -63,6 +63,9 @@ final class SimNode {
   /// How often its stores have offered their files for a copy.
   int offers;
 
+  /// Those of them that were of a copy with undated pairs.
+  int harmedOffers;
+
   boolean givesDigests = true;
 
   /// The loads that its stores claim to have, until they forgo them.
@@ -156,7 +159,11 @@ final class SimNode {
                   store.mergesFail = () -> unmergeable.contains(folder);
                   store.loads = loads;
                   store.givesDigests = () -> givesDigests;
-                  store.pinning = () -> offers++;
+                  store.pinning =
+                      () -> {
+                        offers++;
+                        harmedOffers += store.undatedPairs == 0 ? 0 : 1;
+                      };
                   store.undatedPairs = undatedPairs;
                   store.overduePairs = overduePairs;
                   store.compares = compares;
