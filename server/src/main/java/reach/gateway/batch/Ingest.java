@@ -3,6 +3,7 @@ package reach.gateway.batch;
 import static reach.base.Checks.require;
 import static reach.change.Change.Pairs.LIVE;
 
+import reach.admission.OrderedPermits;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -12,7 +13,6 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -106,8 +106,7 @@ public final class Ingest {
   private final Counter acknowledged;
 
   /// Parsing takes at most three quarters of the cores, which leaves some for plans.
-  private final Semaphore parsers =
-      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4), true);
+  private final OrderedPermits parsers = new OrderedPermits(Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
 
   /// As last read. The catalog refuses a batch that was folded by outdated ones.
   private volatile @Nullable DigestSettings digestSettings;
@@ -412,7 +411,12 @@ public final class Ingest {
   /// One upload's use of the parsers' cores. It holds one only while it has something to parse, and
   /// never while it waits for its client, for memory or for the catalog.
   private final class Turn {
+    /// Up to this, an upload is parsed before those that are longer.
+    private static final int BRIEF_BYTES = 512 << 10;
+
     private final AdmissionQueue.Reservation reservation;
+    private final long begunNanos = System.nanoTime();
+    private long readBytes;
     private boolean held;
 
     Turn(AdmissionQueue.Reservation reservation) {
@@ -445,6 +449,7 @@ public final class Ingest {
         public int read(byte[] into, int offset, int length) throws IOException {
           give();
           int count = wire.readNBytes(into, offset, length);
+          readBytes += count;
           take();
           return count == 0 && length > 0 ? -1 : count;
         }
@@ -452,7 +457,7 @@ public final class Ingest {
     }
 
     void take() {
-      parsers.acquireUninterruptibly();
+      parsers.acquire(readBytes > BRIEF_BYTES, begunNanos);
       held = true;
     }
 
