@@ -1,0 +1,122 @@
+"""The traffic of a test at scale. The first drivers run the benchmark, and the last the harness."""
+
+import json
+import random
+import subprocess
+from argparse import Namespace
+
+from host import CLUSTER, KIT, SECRETS, Host, call, wait_until
+
+# Of the fault harness's segments.
+HARNESS_PREFIX = "run"
+
+# The harness asks each of its gateways several times a second, so more would change the peak.
+HARNESS_GATEWAYS = 3
+HARNESS_PLANNERS = 3
+LOAD_ATTEMPTS = 3
+STATUS_SECONDS = 20
+
+
+def ask(path: str, body: object = None, seconds: float = 5) -> dict:
+    return json.loads(call(random.choice(CLUSTER["urls"]) + path, body, seconds) or "{}")
+
+
+def await_health(host: Host, seconds: float, occasion: str) -> None:
+    """Goes on without it, since among many machines one may be gone for good."""
+    status: dict = {}
+
+    def healthy() -> bool:
+        status.update(ask("/v1/status", seconds=STATUS_SECONDS))
+        return status.get("healthy", False)
+
+    whole = wait_until(healthy, seconds, poll=3)
+    lacking = [node["name"] for node in status.get("nodes", []) if not node.get("ready")]
+    host.note(occasion, healthy=whole, leader=status.get("leader"), unready=lacking[:20])
+    (host.state / f"{occasion}.log").write_text(json.dumps(status))
+
+
+class Driver:
+    def __init__(self, host: Host, options: Namespace):
+        self.host = host
+        self.options = options
+        self.parts: int = options.drivers - 1
+        self.stop_file = host.state / "stop"
+        self.secrets = ["--token-file", SECRETS / "token", "--ca-file", SECRETS / "ca.pem"]
+
+    def run(self) -> None:
+        if self.host.part == 0:
+            self.execute("init", KIT / "reach", "init", "--dir", SECRETS, "--wait-seconds", self.options.patience)
+            await_health(self.host, self.options.patience, "founded")
+        if self.host.part < self.parts:
+            self.benchmark()
+        else:
+            self.harness()
+        self.host.note("done")
+
+    def benchmark(self) -> None:
+        options = self.options
+        self.meet("load")
+        for _ in range(LOAD_ATTEMPTS):
+            if self.bench("load", "--phases", "load", "--load-senders", self.share(options.senders)):
+                break
+        self.plan("first", options.planners, 60, 40)
+        self.plan("new-targets", options.planners, 5, 25, "--mix", "new-targets")
+        self.plan("crowd", options.crowd, 15, 25)
+        self.plan("warm", options.planners, 10, 40)
+        beside = ["--foreign", HARNESS_PREFIX, "--stop-file", self.stop_file]
+        self.plan("faults", options.planners, 0, options.fault_seconds / options.pace, *beside)
+
+    def harness(self) -> None:
+        self.meet("faults", seconds=4 * self.options.load_seconds)
+        home = subprocess.check_output([KIT / "reach", "java-home"], text=True).strip()
+        self.execute(
+            "harness",
+            *[f"{home}/bin/java", "-cp", KIT / "faults/*", "reach.faults.Harness", "record"],
+            *["--url", ",".join(CLUSTER["urls"][:HARNESS_GATEWAYS]), *self.secrets],
+            *["--planners", HARNESS_PLANNERS, "--think-ms", 500, "--seed", self.options.seed],
+            *["--minutes", self.options.fault_seconds / 60, "--stop-file", self.stop_file],
+            *["--households", self.options.harness_households, "--history", self.host.state / "history.jsonl"],
+        )
+
+    def share(self, total: int) -> int:
+        return (total + self.parts - 1 - self.host.part) // self.parts
+
+    def plan(self, phase: str, planners: int, warm_up: float, seconds: float, *more: object) -> None:
+        self.meet(phase)
+        pace = self.options.pace
+        self.bench(
+            phase,
+            *["--phases", "plan", "--planners", self.share(planners), "--ingest", self.share(self.options.ingest)],
+            *["--warmup", round(pace * warm_up), "--seconds", max(1, round(pace * seconds)), *more],
+        )
+
+    def bench(self, phase: str, *more: object) -> bool:
+        options = self.options
+        return self.execute(
+            phase,
+            *[KIT / "reach", "bench", "--url", ",".join(CLUSTER["urls"]), *self.secrets],
+            *["--shape", options.shape, "--pairs", options.pairs, "--seed", options.seed],
+            *["--part", f"{self.host.part}/{self.parts}", "--history", self.host.out / "history", *more],
+        )
+
+    def execute(self, phase: str, *command: object) -> bool:
+        self.host.note(phase)
+        with open(self.host.state / f"{phase}.log", "a") as log:
+            status = subprocess.call(list(map(str, command)), stdout=log, stderr=log)
+        runs = sorted(file.name for file in self.host.out.glob("history/*.run.gz"))
+        self.host.note(f"{phase} ended", status=status, run=runs[-1] if runs else None)
+        return status == 0
+
+    def meet(self, phase: str, seconds: float | None = None) -> None:
+        """Waits for every part of the benchmark. Each says that it has come by making a token."""
+        names = [f"{phase}-{part}" for part in range(self.parts)]
+
+        def all_came() -> bool:
+            made = {token["name"] for token in ask("/v1/tokens").get("tokens", [])}
+            for own in set(names[self.host.part : self.host.part + 1]) - made:
+                ask("/v1/tokens", {"name": own, "role": "planner"})
+            return made.issuperset(names)
+
+        early = phase in ("load", "first")
+        if not wait_until(all_came, seconds or (self.options.load_seconds if early else self.options.patience)):
+            self.host.note(f"not all came to {phase}")
