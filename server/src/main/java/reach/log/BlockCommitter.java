@@ -2,6 +2,8 @@ package reach.log;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
@@ -18,6 +20,7 @@ import reach.manifest.Outcome;
 import reach.manifest.client.ManifestClient;
 import reach.runtime.Host;
 import reach.runtime.Retry;
+import reach.wire.FormatLevel;
 
 /// Takes one block through the three steps before an acknowledgement: it is synced on a
 /// [quorum][Layout#quorum] of log nodes, committed in the catalog, and that commit is marked on
@@ -26,6 +29,13 @@ final class BlockCommitter {
 
   /// After this long without news, the catalog's time is read again, lest a block be born too old.
   private static final Duration STALE_TIME = Duration.ofMillis(BlockId.COMMIT_WINDOW_MILLIS / 2);
+
+  /// A synced block, with what the catalog needs to tell whether its holders still count.
+  private record Stored(Block block, long viewVersion, long epoch) {}
+
+  /// The blocks of changes that were overtaken, for as long as a repeat holds the same parts. Where
+  /// several feeds add and remove, most are. See journal/overtaken-blocks.md.
+  private final Cache<BlockParts, Stored> overtaken = Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   private final Host host;
   private final ManifestClient manifest;
@@ -49,7 +59,7 @@ final class BlockCommitter {
   ///
   /// @param wanted asked once the block is stored. If it says no, the result is empty.
   Optional<Outcome> commit(
-      BlockParts parts, List<ChangeRequest> requests, BooleanSupplier wanted, Deadline deadline) {
+      List<BlockParts> parts, List<ChangeRequest> requests, BooleanSupplier wanted, Deadline deadline) {
     return Retry.until(
         host.scheduler(),
         deadline,
@@ -59,23 +69,42 @@ final class BlockCommitter {
   }
 
   private Optional<Outcome> commitOnce(
-      BlockParts parts, List<ChangeRequest> requests, BooleanSupplier wanted, Deadline deadline) {
+      List<BlockParts> parts, List<ChangeRequest> requests, BooleanSupplier wanted, Deadline deadline) {
     if (manifest.leaderSilence().compareTo(STALE_TIME) > 0) {
       manifest.head(deadline);
     }
-    var id = new BlockId(manifest.progress().timeMillis(), host.scheduler().randomLong());
-    long viewVersion = manifest.layout().view().version();
-    long epoch = manifest.progress().epoch();
-    Block block = requireNonNull(syncTime.record(() -> placer.store(id, parts, deadline)));
+    boolean mayRepeat =
+        parts.size() == 1
+            && requests.getFirst().fence() != null
+            && manifest.layout().view().level() >= FormatLevel.THIRD;
+    // It is taken out, since a block whose fate is unknown must not be offered for another request.
+    Stored earlier = mayRepeat ? overtaken.asMap().remove(parts.getFirst()) : null;
+    Stored stored = earlier != null && isYoung(earlier.block) ? earlier : store(parts, deadline);
     if (!wanted.getAsBoolean()) {
       return Optional.empty();
     }
-    var commit = new Command.Commit(block, requests, viewVersion, epoch);
+    Long attempt = mayRepeat ? host.scheduler().randomLong() : null;
+    var commit = new Command.Commit(stored.block, requests, stored.viewVersion, stored.epoch, attempt);
     Outcome outcome = requireNonNull(commitTime.record(() -> commitAndMark(commit, deadline)));
     if (outcome.verdicts().isEmpty()) {
-      committedBytes.increment(block.bytes());
+      committedBytes.increment(stored.block.bytes());
+    } else if (mayRepeat && outcome.verdicts().getFirst().refused() == Reason.OVERTAKEN) {
+      overtaken.put(parts.getFirst(), stored);
     }
     return Optional.of(outcome);
+  }
+
+  private boolean isYoung(Block block) {
+    return manifest.progress().timeMillis() - block.id().bornMillis() < STALE_TIME.toMillis();
+  }
+
+  private Stored store(List<BlockParts> parts, Deadline deadline) {
+    var id = new BlockId(manifest.progress().timeMillis(), host.scheduler().randomLong());
+    long viewVersion = manifest.layout().view().version();
+    long epoch = manifest.progress().epoch();
+    BlockParts joined = BlockParts.join(parts);
+    Block block = requireNonNull(syncTime.record(() -> placer.store(id, joined, deadline)));
+    return new Stored(block, viewVersion, epoch);
   }
 
   /// Without the mark, voters that are restored from backups could forget the commit unnoticed. A

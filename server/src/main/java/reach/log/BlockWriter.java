@@ -200,7 +200,7 @@ public final class BlockWriter {
     Outcome outcome =
         committer
             .commit(
-                BlockParts.join(block.stream().map(Waiting::parts).toList()),
+                block.stream().map(Waiting::parts).toList(),
                 block.stream().map(Waiting::request).toList(),
                 () -> !refuseForsaken(block),
                 latest)

@@ -36,14 +36,22 @@ public sealed interface Command {
   /// @param epoch from before the block was written. It is rejected too if a holder has booted
   ///   since, as that may have another disk, and no repair restores a block that is not committed.
   ///   Absent before 0.6.0.
+  /// @param attempt random. If it is given, a rejection bars only this attempt, and the block is no
+  ///   garbage, so a writer that has learned of the rejection may offer it again. Absent below format
+  ///   level 9.
   record Commit(
       Block block,
       @Nullable List<ChangeRequest> requests,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long viewVersion,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long epoch)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long epoch,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long attempt)
       implements Command {
     public Commit(Block block, @Nullable List<ChangeRequest> requests) {
       this(block, requests, null, null);
+    }
+
+    public Commit(Block block, @Nullable List<ChangeRequest> requests, @Nullable Long viewVersion, @Nullable Long epoch) {
+      this(block, requests, viewVersion, epoch, null);
     }
   }
 

@@ -3,7 +3,10 @@ package reach.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,6 +14,9 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reach.api.Fence;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -18,7 +24,9 @@ import reach.change.Change;
 import reach.log.BlockParts;
 import reach.log.BlockWriter;
 import reach.manifest.ChangeRequest;
+import reach.manifest.ChangeRequest.Kind;
 import reach.manifest.Command;
+import reach.manifest.IdempotencyKey;
 import reach.manifest.ManifestReader;
 import reach.manifest.Token;
 import reach.manifest.client.Administration;
@@ -69,6 +77,39 @@ class GatewayViewTest {
   @Test
   void concurrentBatchesShareABlock() {
     play(cluster -> assertThat(flood(cluster, 200, FakeStore.slice(1))).containsOnly(1L, 2L));
+  }
+
+  /// The log nodes audit their blocks many times in 20 s, and after 90 s they have deleted this one.
+  @ParameterizedTest
+  @CsvSource({"0, 1", "20, 1", "90, 2"})
+  void anOvertakenBatchIsWrittenAgainOnlyIfItsRepeatIsLate(int seconds, long writes) {
+    play(
+        cluster -> {
+          SimNode gateway = cluster.nodes.getFirst();
+          var meters = new SimpleMeterRegistry();
+          ((CompositeMeterRegistry) gateway.host.meters()).add(meters);
+          var outcomes = new ArrayList<>();
+          gateway.process.spawn(
+              () -> {
+                var adding = new ChangeRequest(null, null, List.of(Kind.ADDS), null, null);
+                var removing = new ChangeRequest(new IdempotencyKey(1, 2, 3), null, List.of(Kind.REMOVES), new Fence(0, 0, 0), null);
+                var parts = BlockParts.of(new byte[][] {FakeStore.slice(2)});
+                gateway.writer.append(BlockParts.of(new byte[][] {FakeStore.slice(1)}), adding, soon(gateway));
+                try {
+                  gateway.writer.append(parts, removing, soon(gateway));
+                } catch (Refusal refusal) {
+                  outcomes.add(refusal.reason());
+                }
+                gateway.process.await(new CompletableFuture<>(), Duration.ofSeconds(seconds));
+                long mark = gateway.manifest.submit(new Command.Read(), soon(gateway)).number();
+                var repeat = removing.behind(new Fence(mark, 0, 1));
+                outcomes.add(gateway.writer.append(parts, repeat, soon(gateway)).snapshot());
+              });
+          cluster.await("the repeat", () -> outcomes.size() == 2);
+          assertThat(outcomes).containsExactly(Reason.OVERTAKEN, 2L);
+          assertThat(meters.timer("reach.ingest.sync").count()).isEqualTo(1 + writes);
+          cluster.awaitHealthy();
+        });
   }
 
   @Test

@@ -115,9 +115,9 @@ public final class BlockLog {
 
   /// The snapshot that a block already has, or [#REJECTED]. Empty if it may be committed now, and
   /// refuses if it may not.
-  OptionalLong earlierFate(Block block) {
+  OptionalLong earlierFate(Block block, @Nullable Long attempt) {
     require(block.addsPairs() && !block.holders().isEmpty(), "a block needs bytes and holders");
-    Committed first = recentCommits.get(block.id());
+    Committed first = recentCommits.getOrDefault(block.id(), recentCommits.get(idOf(block, attempt)));
     if (first != null) {
       if (first.checksum() != block.checksum()) {
         throw new Refusal(
@@ -147,8 +147,13 @@ public final class BlockLog {
   }
 
   /// Makes sure that a late repeat cannot commit a block whose writer has been told to write again.
-  void reject(Block block) {
-    recentCommits.put(block.id(), new Committed(REJECTED, block.checksum()));
+  void reject(Block block, @Nullable Long attempt) {
+    recentCommits.put(idOf(block, attempt), new Committed(REJECTED, block.checksum()));
+  }
+
+  /// An attempt's fate is kept as that of a block of the same age, which no log node has.
+  private static BlockId idOf(Block block, @Nullable Long attempt) {
+    return attempt == null ? block.id() : new BlockId(block.id().bornMillis(), attempt);
   }
 
   long appendEmpty(long era) {

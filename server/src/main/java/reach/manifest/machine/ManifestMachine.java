@@ -432,9 +432,9 @@ public final class ManifestMachine implements StateMachine {
       case Command.NoteFigure(IdempotencyKey key, long figure) -> {
         return Result.of(requests.keys().note(key, figure));
       }
-      case Command.Commit(Block block, var asked, var writtenOn, var writtenIn) -> {
+      case Command.Commit(Block block, var asked, var writtenOn, var writtenIn, var attempt) -> {
         boolean misplaced = isMisplaced(block, writtenOn, writtenIn, strict);
-        return commit(block, asked == null ? List.of() : asked, misplaced, strict);
+        return commit(block, attempt, asked == null ? List.of() : asked, misplaced, strict);
       }
       case Command.Judge(ChangeRequest request) -> {
         return judge(request);
@@ -713,10 +713,10 @@ public final class ManifestMachine implements StateMachine {
   }
 
   /// A repeat of a rejected commit judges its requests afresh, so their verdicts need not be kept.
-  private Result commit(Block block, List<ChangeRequest> asked, boolean misplaced, boolean strict) {
+  private Result commit(Block block, @Nullable Long attempt, List<ChangeRequest> asked, boolean misplaced, boolean strict) {
     long now = timeline.timeMillis();
     require(block.id().bornMillis() <= now, "a block from the future");
-    OptionalLong earlier = log.earlierFate(block);
+    OptionalLong earlier = log.earlierFate(block, attempt);
     if (earlier.isPresent() && earlier.getAsLong() != BlockLog.REJECTED) {
       return Result.of(earlier.getAsLong());
     }
@@ -735,7 +735,7 @@ public final class ManifestMachine implements StateMachine {
       }
     }
     if (earlier.isPresent() || misplaced || !verdicts.stream().allMatch(Verdict.NEW::equals)) {
-      log.reject(block);
+      log.reject(block, attempt);
       return new Result(BlockLog.REJECTED, verdicts, null);
     }
     if (isRaised() && isEmpty() && Restore.leavesRoom(asked)) {

@@ -31,7 +31,7 @@ class BlockLogTest {
       long after = log.snapshot();
       for (int left = BLOCKS_A_SPOOL; left > 0; left--) {
         var block = new Block(new BlockId(millis, blocks++), 1, 100, HOLDERS);
-        assertThat(log.earlierFate(block).isEmpty()).isTrue();
+        assertThat(log.earlierFate(block, null).isEmpty()).isTrue();
         log.commit(block, 0);
       }
       log.spools().begin(millis);
@@ -63,7 +63,7 @@ class BlockLogTest {
         millis += BlockPace.of(gateways, blocks).toMillis()) {
       for (int gateway = 0; gateway < gateways; gateway++) {
         var block = new Block(new BlockId(0, blocks++), 1, 100, HOLDERS);
-        assertThat(log.earlierFate(block)).isEmpty();
+        assertThat(log.earlierFate(block, null)).isEmpty();
         log.commit(block, 0);
       }
     }

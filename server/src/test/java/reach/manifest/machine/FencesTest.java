@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.Fence;
 import reach.base.Reason;
+import reach.manifest.Audit;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.manifest.ChangeRequest;
@@ -77,6 +78,23 @@ class FencesTest {
       commit(change(REMOVES, new Fence(seen, 0, overtaken)));
       assertThat(isBarred(ADDS, seen, overtaken)).isTrue();
     }
+  }
+
+  @Test
+  void anOvertakenBlockIsKeptForAnotherAttemptButNoAttemptIsJudgedTwice() {
+    var block = new Block(new BlockId(0, 1_000), 1, 100, List.of("n0", "n1", "n2"));
+    commit(change(ADDS, null));
+    var late = List.of(change(REMOVES, new Fence(0, 0, 0)));
+    var renewed = List.of(late.getFirst().behind(new Fence(mark(), 0, 1)));
+    assertThat(apply(new Command.Commit(block, late, null, null, 2_000L)).verdicts()).extracting(Verdict::refused).containsExactly(Reason.OVERTAKEN);
+    assertThat(machine.audit(new Audit.Request("n0", List.of(block.id()), List.of())).garbage()).isEmpty();
+    assertThat(apply(new Command.Commit(block, renewed, null, null, 2_000L)).verdicts()).isNotEmpty();
+
+    long before = machine.progress().snapshot();
+    for (long attempt : List.of(2_001L, 2_001L, 2_002L)) {
+      assertThat(apply(new Command.Commit(block, renewed, null, null, attempt)).number()).isEqualTo(before + 1);
+    }
+    assertThat(machine.progress().snapshot()).isEqualTo(before + 1);
   }
 
   @Test
