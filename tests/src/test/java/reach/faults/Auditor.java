@@ -16,8 +16,25 @@ final class Auditor {
   private static final int TAIL_SEGMENTS_PER_COUNT = 20;
   private static final long NOT_SEEN = Long.MAX_VALUE;
 
+  /// Beside another program's batches, bisecting every gap would outlast the run.
+  private static final long WIDE_GAP = 16;
+
   /// The batch is missing from snapshot `absent` and held by `present`.
-  private record Search(int batch, long absent, long present) {}
+  ///
+  /// @param acknowledged whether `present` is from its acknowledgement, and so likely the first
+  private record Search(int batch, long absent, long present, boolean acknowledged) {
+    Search(int batch, long absent, long present) {
+      this(batch, absent, present, false);
+    }
+
+    long nextProbe(long newest) {
+      if (present == NOT_SEEN) {
+        return newest;
+      }
+      long gap = present - absent;
+      return acknowledged && gap > WIDE_GAP ? present - 1 : absent + (gap + 1) / 2;
+    }
+  }
 
   private final Dataset data;
   private final Queue<Search> open = new ConcurrentLinkedQueue<>();
@@ -30,7 +47,7 @@ final class Auditor {
 
   /// @param before a snapshot that was known before the batch was first sent
   void sent(long before, Call last) {
-    open.add(new Search(last.batch(), before, last.reply().ok() ? last.snapshot() : NOT_SEEN));
+    open.add(new Search(last.batch(), before, last.reply().ok() ? last.snapshot() : NOT_SEEN, last.reply().ok()));
   }
 
   /// Makes one probe, looking no further than snapshot `newest`. Returns false if none is due.
@@ -44,10 +61,7 @@ final class Auditor {
     } else if (search.present == NOT_SEEN && search.absent >= newest) {
       missing.add(search);
     } else {
-      long at =
-          search.present == NOT_SEEN
-              ? newest
-              : search.absent + (search.present - search.absent + 1) / 2;
+      long at = search.nextProbe(newest);
       Reply reply = client.probe(search.batch, at).reply();
       if (reply.ok()) {
         open.add(new Search(search.batch, search.absent, at));

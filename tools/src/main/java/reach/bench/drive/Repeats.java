@@ -21,8 +21,6 @@ import reach.client.ReachClient;
 /// snapshot of its first answer. By then later changes have come, with new names and removals. Each
 /// goes to two gateways, so at least one of them did not give the first answer.
 public final class Repeats {
-  private static final int SAMPLE = 32;
-
   private static final int GATEWAYS_EACH = 2;
   private static final int AT_ONCE = 8;
 
@@ -32,21 +30,24 @@ public final class Repeats {
   private record First(Question question, PlanAnswer answer) {}
 
   private final Recorder recorder;
+  private final int size;
   private final List<First> sample = new ArrayList<>();
-  private final Random random = new Random(SAMPLE);
+  private final Random random = new Random(1);
   private final AtomicInteger compared = new AtomicInteger();
   private final AtomicLong longestMicros = new AtomicLong();
   private int offered;
 
-  Repeats(Recorder recorder) {
+  /// @param size how many questions to ask again
+  Repeats(Recorder recorder, int size) {
+    this.size = size;
     this.recorder = recorder;
   }
 
   synchronized void offer(Question question, PlanAnswer answer) {
     int place = random.nextInt(++offered);
-    if (sample.size() < SAMPLE) {
+    if (sample.size() < size) {
       sample.add(new First(question, answer));
-    } else if (place < SAMPLE) {
+    } else if (place < size) {
       sample.set(place, new First(question, answer));
     }
   }

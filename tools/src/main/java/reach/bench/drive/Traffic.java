@@ -37,6 +37,9 @@ public record Traffic(
     Part part,
     @Nullable Path stopFile,
     List<String> foreign) {
+  /// Over all machines.
+  private static final int REPEATS = 32;
+
   private static final long STOP_POLL_MICROS = 200_000;
 
   /// The CPU of one period.
@@ -85,7 +88,7 @@ public record Traffic(
       Producers producers =
           new Producers(
               sending, feed, pairsPerSecond, turn -> part.item(firstBatch, turn), recorder);
-      Repeats repeats = new Repeats(recorder);
+      Repeats repeats = new Repeats(recorder, Math.ceilDiv(REPEATS, part.count()));
       Repeats.Result repeated;
       Cpu busy;
       Cpu alone;
