@@ -81,10 +81,12 @@ class GatewayViewTest {
 
   /// The log nodes audit their blocks many times in 20 s, and after 90 s they have deleted this one.
   @ParameterizedTest
-  @CsvSource({"0, 1", "20, 1", "90, 2"})
-  void anOvertakenBatchIsWrittenAgainOnlyIfItsRepeatIsLate(int seconds, long writes) {
+  @CsvSource({"9, 0, 1", "9, 20, 1", "9, 90, 2", "8, 0, 2"})
+  void anOvertakenBatchIsWrittenAgainOnlyIfItsRepeatIsLate(int level, int seconds, long writes) {
     play(
         cluster -> {
+ cluster.raft.commit(new Command.Found("first", SketchSpec.DEFAULT, level));
+ cluster.passSeconds(5);
           SimNode gateway = cluster.nodes.getFirst();
           var meters = new SimpleMeterRegistry();
           ((CompositeMeterRegistry) gateway.host.meters()).add(meters);
