@@ -96,7 +96,7 @@ class GatewayViewTest {
                 var adding = new ChangeRequest(null, null, List.of(Kind.ADDS), null, null);
                 var removing = new ChangeRequest(new IdempotencyKey(1, 2, 3), null, List.of(Kind.REMOVES), new Fence(0, 0, 0), null);
                 var parts = BlockParts.of(new byte[][] {FakeStore.slice(2)});
-                gateway.writer.append(BlockParts.of(new byte[][] {FakeStore.slice(1)}), adding, soon(gateway));
+                long first = gateway.writer.append(BlockParts.of(new byte[][] {FakeStore.slice(1)}), adding, soon(gateway)).snapshot();
                 try {
                   gateway.writer.append(parts, removing, soon(gateway));
                 } catch (Refusal refusal) {
@@ -105,10 +105,10 @@ class GatewayViewTest {
                 gateway.process.await(new CompletableFuture<>(), Duration.ofSeconds(seconds));
                 long mark = gateway.manifest.submit(new Command.Read(), soon(gateway)).number();
                 var repeat = removing.behind(new Fence(mark, 0, 1));
-                outcomes.add(gateway.writer.append(parts, repeat, soon(gateway)).snapshot());
+                outcomes.add(gateway.writer.append(parts, repeat, soon(gateway)).snapshot() - first);
               });
           cluster.await("the repeat", () -> outcomes.size() == 2);
-          assertThat(outcomes).containsExactly(Reason.OVERTAKEN, 2L);
+          assertThat(outcomes).containsExactly(Reason.OVERTAKEN, 1L);
           assertThat(meters.timer("reach.ingest.sync").count()).isEqualTo(1 + writes);
           cluster.awaitHealthy();
         });
