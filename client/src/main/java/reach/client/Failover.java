@@ -37,9 +37,14 @@ import reach.base.Refusal;
 /// A gateway that fails is replaced at once, and rests for its `Retry-After` before this call asks
 /// it again. One that stays silent is joined by another, and the first answer wins. If all stay
 /// silent, the connections may be dead, so one is asked again on a new connection.
+///
+/// A large call is not copied to a gateway that is backed up with [Uploads], and rests longer after
+/// each refusal. See journal/bugs/copies-of-a-backlog-starve-gateways.md.
 final class Failover {
   private static final Duration REST_AFTER_FAILURE = Duration.ofMillis(250);
   private static final Duration TICK = Duration.ofMillis(50);
+
+  private static final int MOST_DOUBLINGS_OF_REST = 3;
 
   private static final Duration RECONNECT_AFTER = Duration.ofSeconds(10);
 
@@ -48,6 +53,7 @@ final class Failover {
 
   private final Supplier<HttpClient> connect;
   private final Pulses pulses = new Pulses();
+  private final Uploads uploads = new Uploads();
   private volatile HttpClient http;
   private final Gateways gateways;
   private final String token;
@@ -257,7 +263,7 @@ final class Failover {
         unanswered |= !running.isEmpty();
         for (Attempt attempt : running) {
           attempt.response().cancel(true);
-          gateways.release(attempt.gateway());
+          release(attempt.gateway());
         }
         freshClients.forEach(Failover::closeSoon);
       }
@@ -283,9 +289,13 @@ final class Failover {
       return running.stream().anyMatch(attempt -> attempt.gateway().equals(gateway));
     }
 
+    private boolean isWorthAsking(URI gateway) {
+      return !call.isLarge() || running.isEmpty() || !uploads.isBackedUp(gateway, running.get(running.size() - 1).startNanos());
+    }
+
     private void startNext() {
       resting.values().removeIf(Deadline::passed);
-      take(gateway -> !isAsked(gateway) && !resting.containsKey(gateway))
+      take(gateway -> !isAsked(gateway) && !resting.containsKey(gateway) && isWorthAsking(gateway))
           .ifPresent(gateway -> start(gateway, null));
     }
 
@@ -309,12 +319,22 @@ final class Failover {
               .sendAsync(call.to(gateway, token), BodyHandlers.ofByteArray());
       var attempt = new Attempt(gateway, response, start, fresh);
       running.add(attempt);
+      if (call.isLarge()) {
+ uploads.began(gateway);
+}
       var unused = response.whenComplete((answer, failure) -> finished.add(attempt));
       Duration quiet = reconnectAfter(call);
       mayBeOnSlowLink = call.isLarge() && !gateways.knowsUsualWait(call.endpoint());
       Duration patience = mayBeOnSlowLink ? quiet : gateways.patience(call.endpoint());
       askAnother = Deadline.after(patience.multipliedBy(running.size()));
       reconnect = Deadline.after(quiet.multipliedBy(1L << Math.min(freshClients.size(), 10)));
+    }
+
+    private void release(URI gateway) {
+      gateways.release(gateway);
+      if (call.isLarge()) {
+        uploads.ended(gateway);
+      }
     }
 
     private void avoidRunning() {
@@ -325,7 +345,7 @@ final class Failover {
     private @Nullable Answer settle(Attempt attempt) {
       URI gateway = attempt.gateway();
       running.remove(attempt);
-      gateways.release(gateway);
+      release(gateway);
       askAnother = Deadline.after(Duration.ZERO);
       HttpResponse<byte[]> response;
       try {
@@ -347,6 +367,9 @@ final class Failover {
         Duration wait = Duration.ofNanos(deadline.clock().nanos() - attempt.startNanos());
         gateways.answered(gateway, call.endpoint(), wait);
       }
+      if (call.isLarge() && (succeeded || kept != null)) {
+        uploads.taken(gateway, deadline.clock().nanos());
+      }
       if (succeeded) {
         return new Answer(gateway, response);
       }
@@ -358,7 +381,8 @@ final class Failover {
       }
       lastRefusal = refusal;
       refusalsSeen.incrementAndGet();
-      resting.put(gateway, Deadline.after(retryAfter(response)));
+      int doublings = call.isLarge() ? Math.min(attempts.getOrDefault(gateway, 1) - 1, MOST_DOUBLINGS_OF_REST) : 0;
+      resting.put(gateway, Deadline.after(retryAfter(response).multipliedBy(1L << doublings)));
       return null;
     }
 

@@ -17,9 +17,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -299,6 +302,47 @@ class ReachClientTest {
 
     uploadLarge(gateways);
     assertThat(all).allMatch(each -> each.requests().size() == 1);
+  }
+
+  @Test
+  void anUploadIsNotCopiedToAGatewayThatHoldsAnother() {
+    var held = new AtomicInteger();
+    var backedUp = new AtomicBoolean();
+    Function<Request, Reply> slow =
+        _ -> {
+          held.incrementAndGet();
+          await().atMost(Duration.ofMinutes(1)).until(() -> !backedUp.get());
+          held.decrementAndGet();
+          return SNAPSHOT;
+        };
+    var gateways = new Gateways(List.of(gateway(slow).url(), gateway(slow).url()));
+    var failover = new Failover(HttpClient::newHttpClient, gateways, "token");
+    opened.add(failover::close);
+    Supplier<Call> upload =
+        () -> new Call("POST", "/v1/batches", Call.CSV, new byte[1 << 20], Duration.ofMinutes(1));
+    gateways.answered(gateways.all().getFirst(), upload.get().endpoint(), Duration.ofMillis(1));
+
+    backedUp.set(true);
+    try (var senders = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < 2; i++) {
+        senders.execute(() -> failover.repeatable(upload.get()));
+      }
+      try {
+        await().during(Gateways.LEAST_PATIENCE.multipliedBy(2)).atMost(Duration.ofSeconds(20)).until(() -> held.get() == 2);
+      } finally {
+        backedUp.set(false);
+      }
+    }
+  }
+
+  @Test
+  void aRefusedUploadRestsLongerEachTime() {
+    var calls = new AtomicInteger();
+    FakeGateway gateway = gateway(_ -> calls.getAndIncrement() < 2 ? new Reply(429, "{}") : SNAPSHOT);
+    uploadLarge(new Gateways(List.of(gateway.url())));
+    List<Request> requests = gateway.requests();
+    assertThat(Duration.ofNanos(requests.get(2).nanos() - requests.get(1).nanos()))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(2));
   }
 
   private void uploadLarge(Gateways gateways) {
