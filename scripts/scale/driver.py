@@ -3,6 +3,7 @@
 import json
 import random
 import subprocess
+import time
 from argparse import Namespace
 
 from host import CLUSTER, KIT, SECRETS, Host, call, wait_until
@@ -14,7 +15,10 @@ HARNESS_PREFIX = "run"
 HARNESS_GATEWAYS = 3
 HARNESS_PLANNERS = 3
 LOAD_ATTEMPTS = 3
+STATUS_PERIOD = 3
 STATUS_SECONDS = 20
+MOST_GONE = 0.01
+GONE_SECONDS = 30
 
 
 def ask(path: str, body: object = None, seconds: float = 5) -> dict:
@@ -22,16 +26,21 @@ def ask(path: str, body: object = None, seconds: float = 5) -> dict:
 
 
 def await_health(host: Host, seconds: float, occasion: str) -> None:
-    """Goes on without it, since among many machines one may be gone for good."""
+    """Among many machines some may be gone for good, so it waits only briefly for silent ones."""
     status: dict = {}
+    deadline = time.time() + seconds
 
-    def healthy() -> bool:
-        status.update(ask("/v1/status", seconds=STATUS_SECONDS))
-        return status.get("healthy", False)
+    def lacking() -> list[dict]:
+        return [node for node in status.get("nodes", []) if not node.get("ready")]
 
-    whole = wait_until(healthy, seconds, poll=3)
-    lacking = [node["name"] for node in status.get("nodes", []) if not node.get("ready")]
-    host.note(occasion, healthy=whole, leader=status.get("leader"), unready=lacking[:20])
+    while not status.get("healthy") and time.time() < deadline:
+        time.sleep(STATUS_PERIOD)
+        status = ask("/v1/status", seconds=STATUS_SECONDS) or status
+        few = 0 < len(lacking()) <= MOST_GONE * len(CLUSTER["nodes"])
+        if few and not any(node["alive"] for node in lacking()):
+            deadline = min(deadline, time.time() + GONE_SECONDS)
+    unready = [node["name"] for node in lacking()[:20]]
+    host.note(occasion, healthy=status.get("healthy", False), leader=status.get("leader"), unready=unready)
     (host.state / f"{occasion}.log").write_text(json.dumps(status))
 
 

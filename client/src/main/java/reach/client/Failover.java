@@ -290,7 +290,9 @@ final class Failover {
     }
 
     private boolean isWorthAsking(URI gateway) {
-      return !call.isLarge() || running.isEmpty() || !uploads.isBackedUp(gateway, running.get(running.size() - 1).startNanos());
+      return !call.isLarge()
+          || running.isEmpty()
+          || !uploads.isBackedUp(gateway, running.get(running.size() - 1).startNanos());
     }
 
     private void startNext() {
@@ -320,8 +322,8 @@ final class Failover {
       var attempt = new Attempt(gateway, response, start, fresh);
       running.add(attempt);
       if (call.isLarge()) {
- uploads.began(gateway);
-}
+        uploads.began(gateway);
+      }
       var unused = response.whenComplete((answer, failure) -> finished.add(attempt));
       Duration quiet = reconnectAfter(call);
       mayBeOnSlowLink = call.isLarge() && !gateways.knowsUsualWait(call.endpoint());
@@ -381,7 +383,10 @@ final class Failover {
       }
       lastRefusal = refusal;
       refusalsSeen.incrementAndGet();
-      int doublings = call.isLarge() ? Math.min(attempts.getOrDefault(gateway, 1) - 1, MOST_DOUBLINGS_OF_REST) : 0;
+      int doublings =
+          call.isLarge()
+              ? Math.min(attempts.getOrDefault(gateway, 1) - 1, MOST_DOUBLINGS_OF_REST)
+              : 0;
       resting.put(gateway, Deadline.after(retryAfter(response).multipliedBy(1L << doublings)));
       return null;
     }

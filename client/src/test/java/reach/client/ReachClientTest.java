@@ -16,13 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -328,7 +327,10 @@ class ReachClientTest {
         senders.execute(() -> failover.repeatable(upload.get()));
       }
       try {
-        await().during(Gateways.LEAST_PATIENCE.multipliedBy(2)).atMost(Duration.ofSeconds(20)).until(() -> held.get() == 2);
+        await()
+            .during(Gateways.LEAST_PATIENCE.multipliedBy(2))
+            .atMost(Duration.ofSeconds(20))
+            .until(() -> held.get() == 2);
       } finally {
         backedUp.set(false);
       }
@@ -338,7 +340,8 @@ class ReachClientTest {
   @Test
   void aRefusedUploadRestsLongerEachTime() {
     var calls = new AtomicInteger();
-    FakeGateway gateway = gateway(_ -> calls.getAndIncrement() < 2 ? new Reply(429, "{}") : SNAPSHOT);
+    FakeGateway gateway =
+        gateway(_ -> calls.getAndIncrement() < 2 ? new Reply(429, "{}") : SNAPSHOT);
     uploadLarge(new Gateways(List.of(gateway.url())));
     List<Request> requests = gateway.requests();
     assertThat(Duration.ofNanos(requests.get(2).nanos() - requests.get(1).nanos()))

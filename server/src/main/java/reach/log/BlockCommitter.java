@@ -35,7 +35,8 @@ final class BlockCommitter {
 
   /// The blocks of changes that were overtaken, for as long as a repeat holds the same parts. Where
   /// several feeds add and remove, most are. See journal/overtaken-blocks.md.
-  private final Cache<BlockParts, Stored> overtaken = Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+  private final Cache<BlockParts, Stored> overtaken =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   private final Host host;
   private final ManifestClient manifest;
@@ -59,7 +60,10 @@ final class BlockCommitter {
   ///
   /// @param wanted asked once the block is stored. If it says no, the result is empty.
   Optional<Outcome> commit(
-      List<BlockParts> parts, List<ChangeRequest> requests, BooleanSupplier wanted, Deadline deadline) {
+      List<BlockParts> parts,
+      List<ChangeRequest> requests,
+      BooleanSupplier wanted,
+      Deadline deadline) {
     return Retry.until(
         host.scheduler(),
         deadline,
@@ -69,7 +73,10 @@ final class BlockCommitter {
   }
 
   private Optional<Outcome> commitOnce(
-      List<BlockParts> parts, List<ChangeRequest> requests, BooleanSupplier wanted, Deadline deadline) {
+      List<BlockParts> parts,
+      List<ChangeRequest> requests,
+      BooleanSupplier wanted,
+      Deadline deadline) {
     if (manifest.leaderSilence().compareTo(STALE_TIME) > 0) {
       manifest.head(deadline);
     }
@@ -84,7 +91,8 @@ final class BlockCommitter {
       return Optional.empty();
     }
     Long attempt = mayRepeat ? host.scheduler().randomLong() : null;
-    var commit = new Command.Commit(stored.block, requests, stored.viewVersion, stored.epoch, attempt);
+    var commit =
+        new Command.Commit(stored.block, requests, stored.viewVersion, stored.epoch, attempt);
     Outcome outcome = requireNonNull(commitTime.record(() -> commitAndMark(commit, deadline)));
     if (outcome.verdicts().isEmpty()) {
       committedBytes.increment(stored.block.bytes());

@@ -41,7 +41,9 @@ public final class LoadExpiry implements AutoCloseable {
   private Duration step() {
     for (CloseLoad ending : endings.get()) {
       committer.commit(
-          List.of(BlockParts.sharing(host.config().sharding().groups(), new Change.Abandon(ending.load()))),
+          List.of(
+              BlockParts.sharing(
+                  host.config().sharding().groups(), new Change.Abandon(ending.load()))),
           List.of(new ChangeRequest(null, ending)),
           () -> true,
           host.scheduler().after(Timing.LONG_TIMEOUT));

@@ -37,8 +37,8 @@ public sealed interface Command {
   ///   since, as that may have another disk, and no repair restores a block that is not committed.
   ///   Absent before 0.6.0.
   /// @param attempt random. If it is given, a rejection bars only this attempt, and the block is no
-  ///   garbage, so a writer that has learned of the rejection may offer it again. Absent below format
-  ///   level 9.
+  ///   garbage, so a writer that has learned of the rejection may offer it again. Absent below
+  ///   format level 9.
   record Commit(
       Block block,
       @Nullable List<ChangeRequest> requests,
@@ -50,7 +50,11 @@ public sealed interface Command {
       this(block, requests, null, null);
     }
 
-    public Commit(Block block, @Nullable List<ChangeRequest> requests, @Nullable Long viewVersion, @Nullable Long epoch) {
+    public Commit(
+        Block block,
+        @Nullable List<ChangeRequest> requests,
+        @Nullable Long viewVersion,
+        @Nullable Long epoch) {
       this(block, requests, viewVersion, epoch, null);
     }
   }

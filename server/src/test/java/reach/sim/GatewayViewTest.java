@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -79,14 +79,15 @@ class GatewayViewTest {
     play(cluster -> assertThat(flood(cluster, 200, FakeStore.slice(1))).containsOnly(1L, 2L));
   }
 
-  /// The log nodes audit their blocks many times in 20 s, and after 90 s they have deleted this one.
+  /// The log nodes audit their blocks many times in 20 s, and after 90 s they have deleted this
+  /// one.
   @ParameterizedTest
   @CsvSource({"9, 0, 1", "9, 20, 1", "9, 90, 2", "8, 0, 2"})
   void anOvertakenBatchIsWrittenAgainOnlyIfItsRepeatIsLate(int level, int seconds, long writes) {
     play(
         cluster -> {
- cluster.raft.commit(new Command.Found("first", SketchSpec.DEFAULT, level));
- cluster.passSeconds(5);
+          cluster.raft.commit(new Command.Found("first", SketchSpec.DEFAULT, level));
+          cluster.passSeconds(5);
           SimNode gateway = cluster.nodes.getFirst();
           var meters = new SimpleMeterRegistry();
           ((CompositeMeterRegistry) gateway.host.meters()).add(meters);
@@ -94,9 +95,20 @@ class GatewayViewTest {
           gateway.process.spawn(
               () -> {
                 var adding = new ChangeRequest(null, null, List.of(Kind.ADDS), null, null);
-                var removing = new ChangeRequest(new IdempotencyKey(1, 2, 3), null, List.of(Kind.REMOVES), new Fence(0, 0, 0), null);
+                var removing =
+                    new ChangeRequest(
+                        new IdempotencyKey(1, 2, 3),
+                        null,
+                        List.of(Kind.REMOVES),
+                        new Fence(0, 0, 0),
+                        null);
                 var parts = BlockParts.of(new byte[][] {FakeStore.slice(2)});
-                long first = gateway.writer.append(BlockParts.of(new byte[][] {FakeStore.slice(1)}), adding, soon(gateway)).snapshot();
+                long first =
+                    gateway
+                        .writer
+                        .append(
+                            BlockParts.of(new byte[][] {FakeStore.slice(1)}), adding, soon(gateway))
+                        .snapshot();
                 try {
                   gateway.writer.append(parts, removing, soon(gateway));
                 } catch (Refusal refusal) {
@@ -105,7 +117,8 @@ class GatewayViewTest {
                 gateway.process.await(new CompletableFuture<>(), Duration.ofSeconds(seconds));
                 long mark = gateway.manifest.submit(new Command.Read(), soon(gateway)).number();
                 var repeat = removing.behind(new Fence(mark, 0, 1));
-                outcomes.add(gateway.writer.append(parts, repeat, soon(gateway)).snapshot() - first);
+                outcomes.add(
+                    gateway.writer.append(parts, repeat, soon(gateway)).snapshot() - first);
               });
           cluster.await("the repeat", () -> outcomes.size() == 2);
           assertThat(outcomes).containsExactly(Reason.OVERTAKEN, 1L);

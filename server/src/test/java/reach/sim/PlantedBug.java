@@ -64,7 +64,8 @@ enum PlantedBug {
 
   Envelope rewrite(Envelope sent, Progress now) {
     if (this == KEYS_IGNORED
-        && sent.command() instanceof Command.Commit(var block, var requests, var view, var epoch, _)) {
+        && sent.command()
+            instanceof Command.Commit(var block, var requests, var view, var epoch, _)) {
       var keyless = requests.stream().map(each -> new ChangeRequest(null, each.effect())).toList();
       return new Envelope(sent.viewVersion(), new Command.Commit(block, keyless, view, epoch));
     }

@@ -47,7 +47,12 @@ final class Auditor {
 
   /// @param before a snapshot that was known before the batch was first sent
   void sent(long before, Call last) {
-    open.add(new Search(last.batch(), before, last.reply().ok() ? last.snapshot() : NOT_SEEN, last.reply().ok()));
+    open.add(
+        new Search(
+            last.batch(),
+            before,
+            last.reply().ok() ? last.snapshot() : NOT_SEEN,
+            last.reply().ok()));
   }
 
   /// Makes one probe, looking no further than snapshot `newest`. Returns false if none is due.

@@ -117,7 +117,8 @@ public final class BlockLog {
   /// refuses if it may not.
   OptionalLong earlierFate(Block block, @Nullable Long attempt) {
     require(block.addsPairs() && !block.holders().isEmpty(), "a block needs bytes and holders");
-    Committed first = recentCommits.getOrDefault(block.id(), recentCommits.get(idOf(block, attempt)));
+    Committed first =
+        recentCommits.getOrDefault(block.id(), recentCommits.get(idOf(block, attempt)));
     if (first != null) {
       if (first.checksum() != block.checksum()) {
         throw new Refusal(

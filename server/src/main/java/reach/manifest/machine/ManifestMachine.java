@@ -713,7 +713,12 @@ public final class ManifestMachine implements StateMachine {
   }
 
   /// A repeat of a rejected commit judges its requests afresh, so their verdicts need not be kept.
-  private Result commit(Block block, @Nullable Long attempt, List<ChangeRequest> asked, boolean misplaced, boolean strict) {
+  private Result commit(
+      Block block,
+      @Nullable Long attempt,
+      List<ChangeRequest> asked,
+      boolean misplaced,
+      boolean strict) {
     long now = timeline.timeMillis();
     require(block.id().bornMillis() <= now, "a block from the future");
     OptionalLong earlier = log.earlierFate(block, attempt);

@@ -86,13 +86,18 @@ class FencesTest {
     commit(change(ADDS, null));
     var late = List.of(change(REMOVES, new Fence(0, 0, 0)));
     var renewed = List.of(late.getFirst().behind(new Fence(mark(), 0, 1)));
-    assertThat(apply(new Command.Commit(block, late, null, null, 2_000L)).verdicts()).extracting(Verdict::refused).containsExactly(Reason.OVERTAKEN);
-    assertThat(machine.audit(new Audit.Request("n0", List.of(block.id()), List.of())).garbage()).isEmpty();
-    assertThat(apply(new Command.Commit(block, renewed, null, null, 2_000L)).verdicts()).isNotEmpty();
+    assertThat(apply(new Command.Commit(block, late, null, null, 2_000L)).verdicts())
+        .extracting(Verdict::refused)
+        .containsExactly(Reason.OVERTAKEN);
+    assertThat(machine.audit(new Audit.Request("n0", List.of(block.id()), List.of())).garbage())
+        .isEmpty();
+    assertThat(apply(new Command.Commit(block, renewed, null, null, 2_000L)).verdicts())
+        .isNotEmpty();
 
     long before = machine.progress().snapshot();
     for (long attempt : List.of(2_001L, 2_001L, 2_002L)) {
-      assertThat(apply(new Command.Commit(block, renewed, null, null, attempt)).number()).isEqualTo(before + 1);
+      assertThat(apply(new Command.Commit(block, renewed, null, null, attempt)).number())
+          .isEqualTo(before + 1);
     }
     assertThat(machine.progress().snapshot()).isEqualTo(before + 1);
   }
