@@ -50,6 +50,8 @@ Figures are thousandths of a core, without the compilers. The store grew from tu
 The worst turn with one group met a large merge of all three replicas. The wait moves from the queue to the sizes, where a plan holds no place.
 With 100 groups the six cores were overloaded, and plans show no gain: a saturated replica already gets several snapshots in a reply.
 
+With ticks, one planner waited 26 ms for the sizes in a plan of 404. Six, who did not queue, waited 78 of 508. Neither was run without ticks.
+
 **Ticks do not make a plan on many groups cheaper.** With 100 groups and no ingest, the stores' answers took 148 ms a plan and calls 36 on the shard nodes. Each group still looks up every listed segment.
 
 ## Windows that were counted in snapshots
