@@ -20,6 +20,7 @@ In the main job, calls, compilers, collectors and ingest took more cores than th
 | A virtual thread's timed wait uses the node's timer. The JDK's woke a thread to begin the wait, and again to cancel it. | Switches of virtual threads' carriers fell from 1,112 to 630 a second on log nodes, and from 754 to 460 on voters, in one pair of turns. Their CPU fell by a tenth. |
 | A reply's trailer has its own array, and frames are not joined before they are read. | Over three copies of every byte fewer, and half the large arrays. That is 0.2 cores in the main job (calculated from the profile, not timed). |
 | Shard nodes unload no classes when they mark. | The pause that ends marking took 6 ms, against 33 and 40 on two replicas beside it. On a gateway all pauses together did not fall, so it keeps the default. Loading classes then set off two full collections at each start, as it already did on voters, so all nodes now have a higher threshold for that. |
+| Voters and log nodes keep the usual code cache, which the quick compiler had cut to 48 MB. | Its growth had set off full collections of 350 and 380 ms on a voter, where an election begins after 400. With both thresholds raised, no node made one in a run of 100 s. |
 | Filters are kept in chunks of 2 MB. | Three shard nodes had made five full collections in 270 s, of 0.2 to 0.8 s, with half their heaps free. Two later runs of about two minutes had none, with smaller stores, so the cause is not proved. |
 | Sparse pages of sizes are saved by their entries, not their places. | It was two thirds of saving, with 200 groups. Not timed again. |
 | Short words of a CSV row are compared in a loop. | They were 8% of parsing. Not timed again. |

@@ -100,6 +100,8 @@ public final class JvmOptions {
       // A voter is busiest just after it takes the lead, when optimising would take a third of its
       // core. Neither it nor a log node has loops that would repay that.
       options.add("-XX:TieredStopAtLevel=1");
+      // That shrinks the code cache, and each 15% of it that fills sets off a full collection.
+      options.add("-XX:ReservedCodeCacheSize=240m");
     } else {
       options.add(EARLY_TENURE);
       options.addAll(LIGHT_OPTIMISER);
