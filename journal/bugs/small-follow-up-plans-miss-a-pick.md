@@ -21,7 +21,7 @@ One plan on `like` got 91.9%, and another question on `wide` got 94.8% with 5 of
 | plans of 1 to 50 picks, after earlier ones | plans | under 97%, before | worst, before | worst, after |
 |---|---|---|---|---|
 | `wide`, the seed of the worst case | 2,400 | 12 | 87.6% | 98.3% |
-| `wide`, `like` and `gentle`, on new seeds | 4,320 | not run | | 98.7% |
+| `wide`, `like` and `gentle`, on new seeds | 5,440 | not run | | 97.5% |
 
 On the first, plans take 2% more rounds and 3% more pairs. The questions that gave 91.9% and 94.8% were not recorded, so they were not replayed.
 
