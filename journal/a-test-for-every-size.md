@@ -13,3 +13,96 @@ This one was added after the first run on 100 machines, and before its own.
 
 5. **Does anything fail only with 200 groups?** The 100 have 18, so no round goes through a hub. Three cores cannot start 600 replicas under load, and there a gateway has no core of its own to measure.
    The test is 63 machines with 200 groups, a tenth of the data, and a sixth of the gateways, planners and changes. Each gateway then has the fan-out and the planners that it has among 1,000.
+
+## The kit
+
+The last two attempts on many machines were lost to steps that were typed by hand. [`scripts/scale`](../docs/scale.md#method) is now the same for 15 local nodes and for 1,000 machines.
+
+| problem | choice | what lost |
+|---|---|---|
+| Planners must start as the last part of the load ends. | The drivers meet by making tokens in the cluster. | A command for each phase leaves gaps of up to half a minute. |
+| Faults take effect late, by up to 85 s. | The last phase runs until a stop file appears, and each fault notes its own time. | Fixed windows had missed faults before. |
+| The harness and the benchmark each assumed a cluster of their own. | The benchmark excludes the harness's prefix. They share no household, so both checks hold. | One after the other would double the faults, and the harness would not meet the peak. |
+| A thousand machines may return 64 KB each. | Counters' growth every 5 s, in three digits, by column and compressed. | |
+
+**Nothing was scaled down for 100 machines.** Voters, gateways, drivers and the checks then do the work that they do among 1,000. Each replica has eleven times the data and changes, so its figures are an upper bound.
+The run with 200 groups covers what that leaves out. The machines are one-core virtual AMD EPYCs, whose network is a tunnel that uses that core. The same work took 0.7 to 1.2 ms on them, and their hosts held some back for 40% of the time.
+
+## The first run on 100 machines
+
+This is `8abd3ab1`, before most of this release's work on speed, with 2B wide pairs and 2M changes a second. Waits are in seconds.
+
+| phase | median | p99 | longest | plans a second | refusals | acknowledgements: median, p99 |
+|---|---|---|---|---|---|---|
+| the first 67 s after the load | 1.0 | 3.2 | 15 | 67 | 0 | 1.3, 8.3 |
+| the next 36 s | 1.0 | 3.2 | 6.7 | 71 | 0 | 1.2, 2.2 |
+| every target new | 3.2 | 6.5 | 8.6 | 25 | 0 | 1.7, 6.1 |
+| 800 planners | 14 | 20 | **44** | 62 | 0 | 1.2, 2.6 |
+| 80 again, in the seventh minute | 1.5 | 3.8 | 6.5 | 50 | 0 | 2.3, 4.4 |
+| eight single faults | 1.4 to 2.2 | 3.6 to 5.7 | **90** | 33 to 51 | **2** | 1.5 to 2.8, 2.6 to 9.7 |
+| a power cut of every node | 3.9 | 79 | **128**; two unanswered | 9 | 83 | 42, 63 |
+
+The wait of 90 s was one `short-rows` plan of 19 rounds and 295M pairs, which ran out of time and began again. Those of 44 and 40 s were of that class too.
+
+### Where the time went
+
+| step | half of the machines | 90% | the last | the limit |
+|---|---|---|---|---|
+| The load is applied, s | 249 | 249 | 249 | 87 |
+| A round is answered, mean ms | 31 | 81 | 209 | 7 |
+| The same, with new targets | 76 | 272 | 700 | 16 |
+| A replica is ready after the power cut, s | 69 | 121 | 139 | |
+
+| ms, in the second minute | whole | snapshot | sizes | rounds | solving | the limit |
+|---|---|---|---|---|---|---|
+| the mean plan | 1,086 | 68 | 277 | 592 | 149 | 550 |
+| the slowest hundredth | 3,642 | 91 | 325 | 2,317 | 908 | |
+
+The limits keep today's work, and drop only waiting, compiling and uneven load.
+
+- **The load** kept 35 cores busy for 248 s, which is 87 s of 100.
+- **A round** needs a round trip of 2 ms and one call's 4.8 core-ms, or 14 with new targets.
+- **A plan:** the hosts left 93 cores, and ingest took about 20. Plans took 36, or 0.5 core-s each. So 146 a second would fit, and 80 planners would wait 0.55 s.
+
+| percent of the time | computing | compiling, collecting | sending | on disk | held back | waiting | for |
+|---|---|---|---|---|---|---|---|
+| load: 24 gateways | 16 | 8 | 18 | 0 | 6 | 52 | the log |
+| load: 10 log nodes | 13 | 2 | 45 | 0 | 12 | 27 | the busiest of them, at 90% |
+| load: 54 replicas | 24 | 9 | 9 | 0 | 5 | 53 | blocks |
+| plans: gateways | 29 | 6 | 25 | 0 | 7 | 32 | rounds, and sizes |
+| plans: replicas | 47 | 7 | 13 | 0 | 7 | 25 | the slowest group |
+| plans: log nodes | 14 | 1 | 41 | 1 | 7 | 35 | blocks |
+| plans: 7 spares | 5 | 1 | 13 | 0 | 12 | 69 | steps to relay |
+| plans: 5 voters | 15 | 0 | 18 | 1 | 4 | 61 | commits |
+
+*Sending* is the network's threads and all that runs outside the node, which is mostly the tunnel.
+
+**Why the last were last.** In each phase one or two groups caused most of the wait from 90% to the last, and they changed from phase to phase. All three of their replicas were 86% to 100% busy, so a call queued for 50 to 640 ms, against 4 to 20 in most groups, and a hedge found no free replica.
+Their calls cost at most a fifth more than others'. Some had a host that held a replica back by a third, and some were merging on all three replicas at once. Group 6 was slow in two phases for neither reason, and I did not find out why.
+
+The waits for the snapshot and the sizes doubled when a deputy's log node was 97% busy. [Overtaken batches](overtaken-blocks.md) were over half of its traffic.
+
+## With 200 groups
+
+63 machines held 200M pairs, with 12 replicas on each shard node and no spares. Four gateways served 14 planners and 333,000 changes a second.
+
+| phase | median, s | p99 | longest | plans a second for a gateway | refusals |
+|---|---|---|---|---|---|
+| the first 47 s after the load | 0.7 | 3.6 | 5.8 | 3.8 | 0 |
+| the fourth minute | 0.55 | 1.9 | 2.9 | 5.7 | 0 |
+| every target new | 0.55 | 2.0 | 2.4 | 5.3 | 0 |
+| 134 planners | 4.0 | 8.5 | 21 | 8 | 0 |
+| four single faults | 0.7 | 1.9 to 2.5 | 3.3 | 4 to 5 | 0 |
+| a power cut of every node | 1.7 | 88 | 92 | | 97 |
+
+A round's hubs had answered by half after 52 ms, by 90% after 78 and all after 113. Within a hub that was 13, 23 and 44 ms, for half a core-ms a call. No group stood out.
+The harness judged all of its 1,372 answers, and found every promise kept. **After the power cut [the senders' copies starved the gateways](bugs/copies-of-a-backlog-starve-gateways.md).**
+
+**So on 1,000 machines the gateways should be the limit.** Here they were 79% busy with three or four planners each, and the slowest hundredth of plans solved for 1.1 s. Expect about 130 plans a second with a p99 near 2 s, and 190 with 800 planners.
+That is optimistic, since a plan on 2B pairs needs more than on 200M, and those gateways follow six times the changes. A p99 of 1 s needs cheaper solving, or gateways with more cores.
+
+## Slips
+
+- The harness's audit of the first run did not finish, and left 523 answers unjudged. It bisected a hundred of the benchmark's snapshots for each batch. It now looks first just before the acknowledged one.
+- Each driver repeated 32 plans after each phase, which cost 13 core-hours. They now share the 32.
+- I expected a fault behind the refusals under single faults. The times of the plans showed one dear question.
