@@ -16,7 +16,7 @@ Polls and copies of replicas had each been given a cure of their own: ask for le
 
 **The transport reports progress** (`Transfer`), and a deadline on a `StallClock` does not count the time in which bytes cross. A client's deadline stays as it is.
 
-**A call that is moving is hedged only to a node whose link is not known to be slow.** If two copies have each been crossing for 0.4 s, the one that would end later is dropped. Where no link is slow, hedging is unchanged, and so is the time in which a dead or paused node is passed over.
+**A call that is moving is hedged only to a node whose link is not known to be slow,** or [is far quicker](bugs/a-trickling-node-holds-a-call.md). If two copies have each been crossing for 0.4 s, the one that would end later is dropped. Where no link is slow, hedging is unchanged, and so is the time in which a dead or paused node is passed over.
 
 **A log node reads a block from its own failure domain** if it has a holder there.
 

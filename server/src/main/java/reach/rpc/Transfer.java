@@ -10,14 +10,22 @@ public final class Transfer implements Clock {
   /// TCP stalls for up to about this long when a full link drops its packets.
   private static final long LONGEST_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /// The past fades from the pace with this time constant, since a link can slow in mid-message.
+  private static final double FADING_NANOS = 4e8;
+
   private final Clock ofDeadline;
 
   /// Of the message that is crossing, or 0.
   private volatile int leftBytes;
 
+  private int messageBytes;
   private long movedAt;
-  private long movedBytes;
   private long movingNanos;
+  private double recentBytes;
+  private double recentNanos;
+
+  /// The time since its own last piece, in which the link carried those of other messages.
+  private long turnNanos;
 
   private Transfer(Clock ofDeadline) {
     this.ofDeadline = ofDeadline;
@@ -42,11 +50,19 @@ public final class Transfer implements Clock {
   /// piece, and when none of it is left.
   public synchronized void moved(long now, int stillLeftBytes) {
     if (leftBytes > 0) {
-      movedBytes += Math.max(0, leftBytes - stillLeftBytes);
       movingNanos += now - movedAt;
+      turnNanos += now - movedAt;
+      if (stillLeftBytes < leftBytes) {
+        double kept = StrictMath.exp(-turnNanos / FADING_NANOS);
+        recentBytes = kept * recentBytes + (leftBytes - stillLeftBytes);
+        recentNanos = kept * recentNanos + turnNanos;
+        turnNanos = 0;
+      }
       if (ofDeadline instanceof StallClock stalls) {
         stalls.discount(movedAt, now);
       }
+    } else {
+      messageBytes = stillLeftBytes;
     }
     movedAt = now;
     leftBytes = stillLeftBytes;
@@ -66,8 +82,19 @@ public final class Transfer implements Clock {
     return movingNanos;
   }
 
-  /// How long the rest of the message would take at the pace so far.
+  /// Its recent pace.
+  public synchronized double nanosPerByte() {
+    return (recentNanos + turnNanos) / Math.max(1, recentBytes);
+  }
+
+  /// How long the rest of the message would take at that pace.
   public synchronized double nanosLeft() {
-    return (double) leftBytes * movingNanos / Math.max(1, movedBytes);
+    return leftBytes * nanosPerByte();
+  }
+
+  /// Whether a copy of the whole message would end sooner at this pace. It says no until a piece
+  /// has shown the message's own.
+  public synchronized boolean isOvertakenAt(double nanosPerByte) {
+    return recentBytes > 0 && messageBytes * nanosPerByte < nanosLeft();
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,8 @@ import reach.runtime.Hedger.Reply;
 ///
 /// An attempt whose bytes are crossing a link may be slow for its own node's sake, or for that of a
 /// link which a hedge would share. So it is hedged only to a node whose link is not known to be
-/// slow. If both turn out slow, the one that would end later is dropped.
+/// slow, or is known to be far quicker. If both turn out slow, the one that would end later is
+/// dropped.
 ///
 /// Events come from timers and from the transport's threads. They run one at a time, on whichever
 /// thread brought the first, so the state needs no lock and no thread waits.
@@ -41,10 +43,23 @@ final class HedgedCall<T> {
     boolean isOnSlowLink() {
       return transfer.movingNanos() >= SLOW_CROSSING_NANOS;
     }
+
+    void noteSlowLink() {
+      peer.liveness.linkWasSlow(transfer.nanosPerByte());
+    }
+
+    boolean mayBeOvertakenBy(Peer other) {
+      OptionalDouble pace = other.liveness.slowLinkNanosPerByte();
+      return pace.isEmpty()
+          || (isOnSlowLink() && transfer.isOvertakenAt(FAR_QUICKER * pace.getAsDouble()));
+    }
   }
 
   /// A message that has been crossing for this long shows a slow link, and its pace.
   private static final long SLOW_CROSSING_NANOS = Duration.ofMillis(400).toNanos();
+
+  /// Paces on one shared link differ by less than this factor.
+  private static final int FAR_QUICKER = 3;
 
   private final Hedger hedger;
   private final HedgePolicy policy;
@@ -164,7 +179,7 @@ final class HedgedCall<T> {
     }
     List<Attempt> moving = moving();
     if (!moving.isEmpty() && sufficeWith(moving)) {
-      free = free.stream().filter(peer -> !peer.liveness.hasSlowLink()).toList();
+      free = free.stream().filter(peer -> mayEndSooner(peer, moving)).toList();
     }
     Peer next = free.isEmpty() ? null : policy.choose(free, progress);
     if (next == null) {
@@ -180,6 +195,10 @@ final class HedgedCall<T> {
     }
     long now = now();
     return open.stream().filter(attempt -> attempt.transfer().isMoving(now)).toList();
+  }
+
+  private boolean mayEndSooner(Peer peer, List<Attempt> moving) {
+    return !sufficeWith(moving.stream().filter(each -> !each.mayBeOvertakenBy(peer)).toList());
   }
 
   private boolean sufficeWith(List<Attempt> some) {
@@ -201,7 +220,7 @@ final class HedgedCall<T> {
     var slow = new ArrayList<>(nanosLeft.keySet());
     slow.sort(Comparator.comparingDouble(attempt -> -nanosLeft.getOrDefault(attempt, 0.0)));
     for (Attempt attempt : List.copyOf(slow)) {
-      attempt.peer().liveness.linkWasSlow();
+      attempt.noteSlowLink();
       if (sufficeWith(slow.stream().filter(other -> !other.equals(attempt)).toList())) {
         slow.remove(attempt);
         open.remove(attempt);
@@ -237,7 +256,7 @@ final class HedgedCall<T> {
   private void ended(Attempt attempt, @Nullable Throwable failure) {
     attempt.peer().callEnded(attempt.startedAt());
     if (attempt.isOnSlowLink()) {
-      attempt.peer().liveness.linkWasSlow();
+      attempt.noteSlowLink();
     }
     if (result.isDone() || !open.contains(attempt)) {
       return;

@@ -2,6 +2,7 @@ package reach.runtime;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.OptionalDouble;
 import reach.cluster.Address;
 import reach.rpc.Transport;
 
@@ -50,6 +51,7 @@ final class Liveness {
   private long heardAt;
   private long lastPingNanos;
   private long slowLinkUntil;
+  private double slowLinkNanosPerByte;
   private final long[] roundTrips = new long[PINGS_FOR_DISTANCE];
   private int oldestRoundTrip;
   private volatile long distanceNanos;
@@ -111,12 +113,16 @@ final class Liveness {
   }
 
   /// Notes that a message was long in crossing to or from the node.
-  synchronized void linkWasSlow() {
+  synchronized void linkWasSlow(double nanosPerByte) {
+    slowLinkNanosPerByte = nanosPerByte;
     slowLinkUntil = now() + SLOW_LINK_MEMORY_NANOS;
   }
 
-  synchronized boolean hasSlowLink() {
-    return slowLinkUntil - now() > 0;
+  /// The pace of its link, if that was lately slow.
+  synchronized OptionalDouble slowLinkNanosPerByte() {
+    return slowLinkUntil - now() > 0
+        ? OptionalDouble.of(slowLinkNanosPerByte)
+        : OptionalDouble.empty();
   }
 
   /// For pings that decide nothing in the present call, and only spare later ones a wait.

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -38,6 +39,9 @@ final class SimNetwork {
 
   /// By node, the bytes a second at which replies reach it.
   final Map<String, Integer> thinLinks = new HashMap<>();
+
+  /// By node, the bytes a second at which it sends. A change also slows what is under way.
+  final Map<String, Integer> thinUplinks = new HashMap<>();
 
   /// The bytes a second that each failure domain can send to each other, or 0 for any number.
   int bytesBetweenDomains;
@@ -108,6 +112,9 @@ final class SimNetwork {
 
   /// The link that a message shares with others, or null if nothing limits it.
   private ThinLink thinLink(String from, String to) {
+    if (thinUplinks.containsKey(from)) {
+      return new ThinLink(List.of(from, ""), () -> thinUplinks.get(from));
+    }
     String own = domains.get(from);
     String other = domains.getOrDefault(to, own);
     return bytesBetweenDomains == 0 || own.equals(other)
@@ -115,7 +122,11 @@ final class SimNetwork {
         : new ThinLink(List.of(own, other), bytesBetweenDomains);
   }
 
-  private record ThinLink(List<String> ends, int bytesPerSecond) {}
+  private record ThinLink(List<String> ends, IntSupplier bytesPerSecond) {
+    ThinLink(List<String> ends, int bytesPerSecond) {
+      this(ends, () -> bytesPerSecond);
+    }
+  }
 
   @SuppressWarnings("ArrayRecordComponent") // never compared
   private record Call(
@@ -257,7 +268,7 @@ final class SimNetwork {
       }
       int burst = Math.min(left, BURST_BYTES);
       long start = Math.max(world.nanos(), busyUntilNanos.getOrDefault(link.ends, 0L));
-      long end = start + 1_000_000_000L * burst / link.bytesPerSecond;
+      long end = start + 1_000_000_000L * burst / link.bytesPerSecond.getAsInt();
       busyUntilNanos.put(link.ends, end);
       squeezedBytes += burst;
       sender.process.later(
