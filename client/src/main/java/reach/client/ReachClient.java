@@ -518,7 +518,7 @@ public final class ReachClient implements AutoCloseable {
 
   /// The newest snapshot at that time. It is refused unless that can still be pinned.
   public long snapshotAt(Instant time) {
-    return get("/v1/snapshot?at=" + encode(time.toString()), Latest.class).snapshot();
+    return get("/v1/history/snapshot?at=" + encode(time.toString()), Latest.class).snapshot();
   }
 
   /// Changes that took effect: all for an operator, and for others their own token's.

@@ -10,6 +10,7 @@ import java.lang.ref.WeakReference;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -91,6 +92,15 @@ class ReachClientTest {
                 """
                 {"segments": ["a"], "target": {"all_of": [], "any_of": [], "none_of": []},
                  "exact": false, "snapshot": 3, "timeout_ms": 9000}"""));
+  }
+
+  @Test
+  void aGatewayThatKnowsNoTimesDoesNotPassOffItsNewestSnapshot() {
+    var unknown = new Reply(404, "{\"detail\":\"Endpoint not found\"}");
+    ReachClient client =
+        client(gateway(asked -> asked.uri().startsWith("/v1/snapshot") ? SNAPSHOT : unknown));
+
+    assertThatThrownBy(() -> client.snapshotAt(Instant.EPOCH)).hasMessageContaining("not found");
   }
 
   @Test

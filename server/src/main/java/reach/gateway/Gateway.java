@@ -203,6 +203,7 @@ public final class Gateway implements AutoCloseable {
     var history = new HistoryRoutes(backend.manifest());
     router.add(GET, "/v1/snapshot", READ, queue, history::snapshot);
     router.add(GET, "/v1/history", READ, queue, history::list);
+    router.add(GET, "/v1/history/snapshot", READ, queue, history::snapshotAt);
     router.add(GET, "/v1/fence", READ, queue, control::fence);
     router.add(GET, "/v1/sketch-specs/current", READ, queue, control::currentSpec);
     router.add(POST, Router.INIT, OPERATE, queue, control::init);

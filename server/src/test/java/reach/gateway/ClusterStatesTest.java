@@ -90,6 +90,7 @@ class ClusterStatesTest extends WithStores {
         new Call(Work.READS_OR_SETS, "GET /v1/segment-ids?id=a"),
         new Call(Work.READS_OR_SETS, "GET /v1/snapshot"),
         new Call(Work.READS_OR_SETS, "GET /v1/history", "", 409),
+        new Call(Work.READS_OR_SETS, "GET /v1/history/snapshot?at=2026-03-01", "", 409),
         new Call(Work.READS_OR_SETS, "GET /v1/pin-period"),
         new Call(Work.READS_OR_SETS, "GET /v1/expiry"),
         new Call(Work.READS_OR_SETS, "GET /v1/sketch-specs/current"),

@@ -88,15 +88,17 @@ class HistoryTest extends WithStores {
         .containsExactly(snapshot());
     assertThat(history("?since=2026-03-01", TestGateway.TOKEN)).hasSize(2);
     assertThat(
-            json(server.get("/v1/snapshot?at=2026-03-01T12:01:29.999Z"), 200)
+            json(server.get("/v1/history/snapshot?at=2026-03-01T12:01:29.999Z"), 200)
                 .get("snapshot")
                 .asLong())
         .isEqualTo(early);
     assertThat(
-            json(server.get("/v1/snapshot?at=2026-03-01T12:01:30Z"), 200).get("snapshot").asLong())
+            json(server.get("/v1/history/snapshot?at=2026-03-01T12:01:30Z"), 200)
+                .get("snapshot")
+                .asLong())
         .isEqualTo(snapshot());
-    problem(server.get("/v1/snapshot?at=2026-03-01T11:59:59Z"), 410);
-    problem(server.get("/v1/snapshot?at=2999-01-01"), 422);
+    problem(server.get("/v1/history/snapshot?at=2026-03-01T11:59:59Z"), 410);
+    problem(server.get("/v1/history/snapshot?at=2999-01-01"), 422);
   }
 
   @Test
@@ -116,7 +118,8 @@ class HistoryTest extends WithStores {
       assertThat(problem(server.get("/v1/history?" + query), 400))
           .contains(query.substring(0, query.indexOf('=')));
     }
-    assertThat(problem(server.get("/v1/snapshot?at=12"), 400)).contains("at takes a time");
+    assertThat(problem(server.get("/v1/history/snapshot?at=12"), 400)).contains("at takes a time");
+    assertThat(problem(server.get("/v1/history/snapshot"), 400)).contains("at takes a time");
   }
 
   private void begin() {

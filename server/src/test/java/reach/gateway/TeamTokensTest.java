@@ -41,6 +41,7 @@ class TeamTokensTest extends WithStores {
           "GET /readyz",
           "GET /openapi.json",
           "GET /v1/snapshot",
+          "GET /v1/history/snapshot",
           "GET /v1/fence",
           "GET /v1/sketch-specs/current",
           "GET /v1/digests",

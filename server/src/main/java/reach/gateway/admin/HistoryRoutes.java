@@ -24,7 +24,8 @@ import reach.manifest.Outcome;
 import reach.manifest.client.ManifestClient;
 import reach.wire.FormatLevel;
 
-/// Serves `GET /v1/history`, and `GET /v1/snapshot` for now or for an earlier time.
+/// Serves `GET /v1/history`, `GET /v1/snapshot` and `GET /v1/history/snapshot`. The last has its
+/// own path, since a gateway of 0.8.0 would ignore a time and answer with the newest snapshot.
 public record HistoryRoutes(ManifestClient manifest) {
   /// A client's clock may be this far ahead.
   private static final Duration SKEW = Duration.ofMinutes(1);
@@ -53,11 +54,11 @@ public record HistoryRoutes(ManifestClient manifest) {
   }
 
   public Reply snapshot(Exchange exchange) {
-    String at = exchange.context().queryParam("at");
-    if (at == null) {
-      require(!query(exchange).matches("(.*&)?at=.*"), "at must be percent-encoded");
-      return Reply.ok(Map.of("snapshot", exchange.solve(When.NOW, manifest::markedSnapshot)));
-    }
+    return Reply.ok(Map.of("snapshot", exchange.solve(When.NOW, manifest::markedSnapshot)));
+  }
+
+  public Reply snapshotAt(Exchange exchange) {
+    String at = QueryParameters.parse(query(exchange), Set.of("at")).getOrDefault("at", "");
     Instant time = Times.parse("at", at);
     if (time.isAfter(Instant.now().plus(SKEW))) {
       throw new Refusal(Reason.FUTURE_SNAPSHOT, time + " has not come yet");

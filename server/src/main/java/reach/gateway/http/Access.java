@@ -43,6 +43,7 @@ public record Access(FoundingToken foundingToken, IssuedSecrets tags, Authentica
           "GET /v1/segment-ids",
           "GET /v1/snapshot",
           "GET /v1/history",
+          "GET /v1/history/snapshot",
           "GET /v1/fence",
           "GET /v1/sketch-specs/current",
           "GET /v1/digests",
