@@ -25,4 +25,4 @@ The first idea was to pass over a preimage if the next row is the same pair's po
 
 Without `_commit_version`, a swap cannot be told from two commits, and the last row wins.
 
-The feeds in the tests are written after Delta's documented columns. No feed from Delta itself was loaded, and the Kafka example's new options ran only against the stand-in for Kafka's library.
+The feeds in the tests are written after Delta's documented columns. [A later trial](bugs/commit-versions-refuse-or-hold-rows.md) loaded real ones. The Kafka example's new options ran only against the stand-in for Kafka's library.

@@ -94,7 +94,7 @@ final class Batcher {
     }
   }
 
-  /// Sends all but the rows of a commit that may go on.
+  /// Sends every row, unless an update is half read.
   void flush() {
     commits.releaseIfSafe(appender);
     flushLanes();
@@ -110,7 +110,7 @@ final class Batcher {
 
   /// Sends every row.
   void finish() {
-    commits.release(appender);
+    commits.send(appender);
     flush();
   }
 

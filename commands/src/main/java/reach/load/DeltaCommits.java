@@ -1,6 +1,7 @@
 package reach.load;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static reach.load.row.RowChange.BAD_VERSION;
 import static reach.load.row.RowChange.NO_VERSION;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -21,6 +22,9 @@ import reach.load.row.RowChange;
 /// are held, and its removals go first, less those of pairs that it adds. Without versions, a
 /// commit is taken to be some preimages and the postimages after them.
 ///
+/// Other feeds say `delete` too, and keep the order of their rows. So the versions must be in order
+/// only once a row has a word that is Delta's alone.
+///
 /// One serves all the inputs that are read in turn.
 final class DeltaCommits {
   private static final int MOST_HELD = 200_000;
@@ -31,12 +35,17 @@ final class DeltaCommits {
   private final List<PairChange> removals = new ArrayList<>();
   private final List<PairChange> adds = new ArrayList<>();
 
+  /// How many of [#adds] have been sent. They are kept to outweigh later removals.
+  private int sentAdds;
+
   /// The adds of this commit that have been passed on, and so can no longer follow a removal.
   private LongSet passed = new LongOpenHashSet();
 
   private long version = NO_VERSION;
   private Op last = Op.ADD;
   private boolean hadPostimageFirst;
+  private boolean hadBadVersion;
+  private boolean isOfDelta;
 
   DeltaCommits() {
     this(MOST_HELD, MOST_REMEMBERED);
@@ -51,6 +60,13 @@ final class DeltaCommits {
   void add(List<PairChange> pairs, RowChange row, Consumer<PairChange> out) {
     Op op = row.op();
     boolean isUpdate = op == Op.UPDATE_PREIMAGE || op == Op.UPDATE_POSTIMAGE;
+    isOfDelta |= isUpdate || op == Op.INSERT;
+    hadBadVersion |= row.version() == BAD_VERSION;
+    if (isOfDelta && hadBadVersion) {
+      throw new BadInput(
+          "this row or one before it has a %s that is not a whole number"
+              .formatted(ChangeColumns.VERSION));
+    }
     if (row.version() == NO_VERSION ? startsWithoutVersion(op) : startsVersion(row.version())) {
       release(out);
       passed = passed.isEmpty() ? passed : new LongOpenHashSet();
@@ -73,13 +89,13 @@ final class DeltaCommits {
   }
 
   private boolean startsVersion(long next) {
-    if (next < version) {
+    if (isOfDelta && next < version) {
       throw new BadInput(
           "commit %d comes after commit %d; sort the rows by %s, and name the files in that order"
               .formatted(next, version, ChangeColumns.VERSION));
     }
     boolean starts = next > version;
-    version = next;
+    version = Math.max(version, next);
     return starts;
   }
 
@@ -105,28 +121,35 @@ final class DeltaCommits {
     }
   }
 
-  /// For a pause in the rows. It passes on those that no later row can need before them.
+  /// For a pause in the rows. It passes them on, unless a preimage waits for its postimage.
   void releaseIfSafe(Consumer<PairChange> out) {
-    if (version == NO_VERSION && last != Op.UPDATE_PREIMAGE) {
-      release(out);
+    if (last != Op.UPDATE_PREIMAGE) {
+      send(out);
     }
   }
 
-  /// Passes on the rows that are held. Their commit may still go on.
-  void release(Consumer<PairChange> out) {
+  /// Sends the rows that are held, and keeps only hashes of the adds.
+  private void release(Consumer<PairChange> out) {
+    send(out);
+    for (PairChange add : adds) {
+      if (version != NO_VERSION && passed.size() < mostRemembered) {
+        passed.add(add.hash());
+      }
+    }
+    adds.clear();
+    sentAdds = 0;
+  }
+
+  /// Passes on the rows that wait. Their commit may still go on, as in the next file.
+  void send(Consumer<PairChange> out) {
     if (!removals.isEmpty()) {
       Set<String> added = new HashSet<>();
       adds.forEach(add -> added.add(keyOf(add)));
       removals.stream().filter(removal -> !added.contains(keyOf(removal))).forEach(out);
       removals.clear();
     }
-    for (PairChange add : adds) {
-      out.accept(add);
-      if (version != NO_VERSION && passed.size() < mostRemembered) {
-        passed.add(add.hash());
-      }
-    }
-    adds.clear();
+    adds.subList(sentAdds, adds.size()).forEach(out);
+    sentAdds = adds.size();
   }
 
   private static String keyOf(PairChange pair) {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.load.row.Op;
 import reach.load.row.RowChange;
 
@@ -198,6 +199,68 @@ class FeedsTest {
         new Loader(List.of(later, earlier), InputStream.nullInputStream(), Loaded.options(OP));
     assertThat(Loaded.of(loader).refusal())
         .contains("earlier.csv", "commit 1 comes after commit 2");
+  }
+
+  @Test
+  void aFeedWithNoneOfDeltasOwnWordsKeepsItsOrderWhateverItsVersions() {
+    String deletes = "a,h2,delete,7\na,h3,delete,3\n";
+    assertThat(Loaded.text(DELTA + deletes + "a,h2,add,1\na,h3,add,9\na,h3,delete,\n", OP).saved())
+        .containsExactly("-a>h2", "-a>h3", "a>h2", "a>h3", "-a>h3");
+    assertThat(Loaded.text(DELTA + deletes + "a,h2,insert,5\n", OP).refusal())
+        .contains("commit 5 comes after commit 7");
+    assertThat(Loaded.text(DELTA + "a,h2,insert,9\n" + deletes, OP).refusal())
+        .contains("commit 7 comes after commit 9");
+    assertThat(Loaded.text(DELTA + "a,h2,delete,\na,h2,insert,5\n", OP).refusal())
+        .contains("line 3", "not a whole number");
+  }
+
+  @Test
+  void theVersionsColumnIsFoundInAnyCase() {
+    String header = "SEGMENT,HOUSEHOLD,_CHANGE_TYPE,_COMMIT_VERSION\n";
+    assertThat(Loaded.text(header + "a,h1,insert,2\na,h1,delete,1\n", OP).refusal())
+        .contains("sort the rows");
+  }
+
+  @Test
+  void aCommitMayGoOnInTheNextFile() throws IOException {
+    Path first = Files.writeString(dir.resolve("part-0.csv"), DELTA + "a,h1,insert,1\n");
+    Path second =
+        Files.writeString(dir.resolve("part-1.csv"), DELTA + "a,h1,delete,1\na,h2,delete,1\n");
+    var loader =
+        new Loader(List.of(first, second), InputStream.nullInputStream(), Loaded.options(OP));
+    assertThat(Loaded.of(loader).saved()).containsExactly("a>h1", "-a>h2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without versions, one commit cannot be told from two",
+      withExceptions = AssertionError.class)
+  void aSwapKeepsBothPairsWithoutVersions() {
+    String swap =
+        """
+        a,h1,update_preimage
+        a,h2,update_postimage
+        a,h2,update_preimage
+        a,h1,update_postimage
+        """;
+    assertThat(Loaded.text(UNVERSIONED + swap, OP).saved()).doesNotContain("-a>h2");
+  }
+
+  @Test
+  void aPauseSendsTheRowsOfACommitThatMayGoOn() {
+    var commits = new DeltaCommits();
+    List<PairChange> out = new ArrayList<>();
+    give(commits, Op.INSERT, "1", out);
+    give(commits, Op.DELETE, "2", out);
+    commits.releaseIfSafe(out::add);
+    assertThat(out).extracting(PairChange::removes).containsExactly(true, false);
+
+    give(commits, Op.DELETE, "1", out);
+    give(commits, Op.INSERT, "2", out);
+    commits.send(out::add);
+    assertThat(out)
+        .extracting(pair -> (pair.removes() ? "-" : "") + new String(pair.household(), UTF_8))
+        .containsExactly("-2", "1", "2");
   }
 
   @Test

@@ -70,6 +70,13 @@ final class ParquetColumn {
         file, field.name(), field, spelling, false, new PageMemory(Long.MAX_VALUE));
   }
 
+  /// Takes numbers of any type, since the column may be one that no row needs.
+  static ParquetColumn ofVersions(ParquetFile file, ParquetField field) {
+    ParquetField leaf =
+        field.values().orElseThrow(() -> BadInput.notIds(field.name(), "nested values"));
+    return ofText(file, leaf, new PageMemory(Long.MAX_VALUE));
+  }
+
   /// For a leaf at any depth, whose values are looked at and not saved.
   static ParquetColumn ofText(ParquetFile file, ParquetField leaf, PageMemory memory) {
     SchemaElement element = leaf.element();

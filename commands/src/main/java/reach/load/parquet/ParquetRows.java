@@ -76,7 +76,10 @@ public final class ParquetRows {
         change.day != NONE && columns.isStored(change.day)
             ? ParquetColumn.ofTimes(file, fields.get(change.day))
             : null;
-    ParquetColumn versions = change.version == NONE ? null : reader(file, change.version);
+    ParquetColumn versions =
+        change.version != NONE && columns.isStored(change.version)
+            ? ParquetColumn.ofVersions(file, fields.get(change.version))
+            : null;
     new ParquetOthers(
             file,
             columns.others(),

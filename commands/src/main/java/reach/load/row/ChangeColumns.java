@@ -50,25 +50,23 @@ public final class ChangeColumns {
     boolean isOfDelta = version != NONE && word != Op.ADD && word != Op.REMOVE;
     return new RowChange(
         word,
-        day != NONE && word.adds() ? days.of(textOf(cells.apply(day), "day")) : null,
-        isOfDelta ? versionIn(textOf(cells.apply(version), VERSION)) : RowChange.NO_VERSION);
+        day != NONE && word.adds() ? days.of(dayIn(cells.apply(day))) : null,
+        isOfDelta ? versionIn(cells.apply(version)) : RowChange.NO_VERSION);
   }
 
-  private static String textOf(JsonCell cell, String role) {
+  private static String dayIn(JsonCell cell) {
     if (cell instanceof JsonCell.Text(String text)) {
       return text;
     }
-    throw new BadInput("the %s must be text or a whole number".formatted(role));
+    throw new BadInput("the day must be text or a whole number");
   }
 
-  private static long versionIn(String cell) {
-    String digits = Ids.unpadded(cell);
-    if (digits.isEmpty()
-        || digits.length() > LONGEST_VERSION
-        || !digits.chars().allMatch(digit -> digit >= '0' && digit <= '9')) {
-      throw new BadInput(
-          "the %s is %s, and must be a whole number".formatted(VERSION, BadInput.quote(cell)));
-    }
-    return Long.parseLong(digits);
+  private static long versionIn(JsonCell cell) {
+    String digits = cell instanceof JsonCell.Text(String text) ? Ids.unpadded(text) : "";
+    return digits.isEmpty()
+            || digits.length() > LONGEST_VERSION
+            || !digits.chars().allMatch(digit -> digit >= '0' && digit <= '9')
+        ? RowChange.BAD_VERSION
+        : Long.parseLong(digits);
   }
 }

@@ -118,7 +118,9 @@ public final class Schema {
     if (day != NONE && List.of(segment, household, op).contains(day)) {
       throw new BadInput("the day needs a column of its own");
     }
-    int version = op == NONE || isIgnored(VERSION) ? NONE : all.indexOf(VERSION);
+    List<Integer> versions = matching(all, VERSION, List.of());
+    int version =
+        op == NONE || isIgnored(VERSION) || versions.isEmpty() ? NONE : versions.getFirst();
     var change = new ChangeColumns(op, day, version, lack);
     boolean mayAdd = !options.remove && !options.erasing;
     var others =

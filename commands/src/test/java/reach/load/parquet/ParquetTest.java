@@ -64,6 +64,13 @@ class ParquetTest {
   }
 
   @Test
+  void aColumnOfVersionsThatNoRowNeedsMayHoldAnyNumber() throws Exception {
+    String feed =
+        "SELECT 'a' AS segment, 7 AS household, 'delete' AS op, 5::DOUBLE AS _commit_version";
+    assertThat(Loaded.file(write(feed, ""), "--op-column=op").saved()).containsExactly("-a>7");
+  }
+
+  @Test
   void otherColumnsAreSearchedInOnePassThroughTheFile() throws Exception {
     String wide =
         "SELECT *, md5(household::TEXT) AS a, md5(a) AS b, md5(b) AS c FROM (" + MANY + ")";
