@@ -48,7 +48,7 @@ final class BlockCommitter {
   BlockCommitter(Host host, ManifestClient manifest) {
     this.host = host;
     this.manifest = manifest;
-    placer = new BlockPlacer(host, manifest);
+    placer = new BlockPlacer(host, manifest, LogNode.PUT);
     committedBytes = host.meters().counter("reach.ingest.committed.bytes");
     syncTime = host.meters().timer("reach.ingest.sync");
     commitTime = host.meters().timer("reach.ingest.commit");

@@ -60,15 +60,20 @@ final class BlockFiles {
   /// Stores a new block durably. A repeat succeeds, and other contents under the same id are
   /// refused.
   void put(byte[] bytes) throws IOException {
-    write(bytes, false);
+    write(bytes, false, false);
+  }
+
+  /// The same for a spool that makes room. It may take half of what flushes may of the reserve.
+  void putInReserve(byte[] bytes) throws IOException {
+    write(bytes, false, true);
   }
 
   /// The same for a committed block, however old.
   void repair(byte[] bytes) throws IOException {
-    write(bytes, true);
+    write(bytes, true, false);
   }
 
-  private void write(byte[] bytes, boolean committed) throws IOException {
+  private void write(byte[] bytes, boolean committed, boolean inReserve) throws IOException {
     BlockFormat block = BlockFormat.whole(bytes, groups);
     BlockId id = block.id();
     if (isSound(id)) {
@@ -78,7 +83,9 @@ final class BlockFiles {
       return;
     }
     createFolder();
-    if (disk.spareBytes(folder) < bytes.length) {
+    long spare = disk.spareBytes(folder);
+    long room = inReserve ? spare + (disk.flushableBytes(folder) - spare) / 2 : spare;
+    if (room < bytes.length) {
       throw new Refusal(Reason.OVERLOADED, "a log node's disk is nearly full");
     }
     String name = id + "-" + writes.incrementAndGet() + TEMPORARY;

@@ -28,7 +28,9 @@ import reach.runtime.Timing;
 ///
 /// Each writer has its own place in the ring of log nodes and uses the three that follow, so the
 /// load is even and there are few distinct triples. Later ones stand in for any that is slow.
-record BlockPlacer(Host host, ManifestClient manifest) {
+///
+/// @param method [LogNode#PUT] or [LogNode#PUT_IN_RESERVE]
+record BlockPlacer(Host host, ManifestClient manifest, String method) {
   /// Beyond these, a write that nobody takes would only spread its load over the cluster.
   private static final int MAX_CANDIDATES = 8;
 
@@ -71,7 +73,7 @@ record BlockPlacer(Host host, ManifestClient manifest) {
     long queueing = block.length / CONGESTED_BYTES_PER_MILLI;
     Duration maxDelay = Timing.MAX_HEDGE_DELAY.plusMillis(queueing);
     Deadline attempt = StallClock.within(deadline, Timing.ATTEMPT_TIMEOUT.plusMillis(3 * queueing));
-    var call = new Hedger.Call(LogNode.PUT, block, delay, maxDelay, attempt);
+    var call = new Hedger.Call(method, block, delay, maxDelay, attempt);
     List<Member> holders = host.hedger().callQuorum(candidates(layout, block.length), quorum, call);
     invariant(quorum.isMetBy(holders), "a block has too few copies to commit");
     return holders.stream().map(Member::name).toList();

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
+import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.cluster.NodeConfig;
@@ -22,6 +23,9 @@ import reach.wire.FormatLevel;
 /// slices to shards.
 public final class LogNode implements AutoCloseable {
   static final String PUT = "log.put";
+
+  /// Only for spools, so only from format level 9.
+  static final String PUT_IN_RESERVE = "log.put-in-reserve";
 
   private static final int SLOWEST_BYTES_PER_MILLI = 25_000;
 
@@ -74,13 +78,8 @@ public final class LogNode implements AutoCloseable {
     var spooler = new Workers(host.scheduler(), "log-spool", 1, 1);
     probe = DiskProbe.start(host, "log");
     following = TailFollower.start(host, manifest, tail);
-    host.transport()
-        .serve(
-            PUT,
-            (block, deadline) -> {
-              learnCatalogTime(deadline);
-              return writers.call(() -> put(block), deadline);
-            });
+    servePut(host, PUT, writers, files::put);
+    servePut(host, PUT_IN_RESERVE, writers, files::putInReserve);
     host.transport()
         .serve(
             SliceRead.METHOD,
@@ -130,9 +129,19 @@ public final class LogNode implements AutoCloseable {
     files.refuseBefore(manifest.progressSinceStart(deadline).barredBeforeMillis());
   }
 
-  private byte[] put(byte[] block) throws IOException {
-    files.put(block);
-    return new byte[0];
+  private void servePut(Host host, String method, Workers writers, IOConsumer<byte[]> put) {
+    host.transport()
+        .serve(
+            method,
+            (block, deadline) -> {
+              learnCatalogTime(deadline);
+              return writers.call(
+                  () -> {
+                    put.accept(block);
+                    return new byte[0];
+                  },
+                  deadline);
+            });
   }
 
   public Report report() {

@@ -34,13 +34,15 @@ final class SpoolWriter {
   private final ManifestClient manifest;
   private final BandReader reader;
   private final BlockPlacer placer;
+  private final BlockPlacer reservePlacer;
   private final Bands bands;
 
   SpoolWriter(Host host, ManifestClient manifest, BandReader reader) {
     this.host = host;
     this.manifest = manifest;
     this.reader = reader;
-    placer = new BlockPlacer(host, manifest);
+    placer = new BlockPlacer(host, manifest, LogNode.PUT);
+    reservePlacer = new BlockPlacer(host, manifest, LogNode.PUT_IN_RESERVE);
     bands = Bands.of(host.config());
   }
 
@@ -51,12 +53,25 @@ final class SpoolWriter {
     while (after < order.through() && !turn.passed()) {
       Gathered next = gather(after, order, deadline);
       var id = new BlockId(begun.timeMillis(), host.scheduler().randomLong());
-      Block block = placer.store(id, next.spool, deadline);
+      Block block = store(id, next.spool, order, deadline);
       manifest.submit(
           new Command.CommitSpool(
               order.epoch(), order.viewVersion(), after, next.through, order.groups(), block),
           deadline);
       after = next.through;
+    }
+  }
+
+  /// A full log gets room only through a spool, so one that is smaller than its blocks may then use
+  /// the disks' reserves. It does not while enough other nodes have room.
+  private Block store(BlockId id, BlockParts spool, SpoolOrder order, Deadline deadline) {
+    try {
+      return placer.store(id, spool, deadline);
+    } catch (Refusal refusal) {
+      if (refusal.reason() != Reason.OVERLOADED || order.groups().size() == bands.groups()) {
+        throw refusal;
+      }
+      return reservePlacer.store(id, spool, deadline);
     }
   }
 

@@ -117,6 +117,11 @@ class SimDisk implements Disk {
     return volume.spareBytes();
   }
 
+  @Override
+  public long flushableBytes(Path folder) {
+    return volume.spareBytes() + volume.flushableReserve;
+  }
+
   private void beforeWrite() throws IOException {
     delay.run();
     if (volume.failing || volume.readOnly) {

@@ -91,6 +91,29 @@ class SpoolTest {
   }
 
   @Test
+  void aLogThatFilledWhileEveryGroupLackedAReplicaIsFreedOnceOnlyOneDoes() {
+    play(
+        (cluster, _) -> {
+          SimNode other = cluster.holders(1).getFirst();
+          other.kill();
+          cluster.passSeconds(120);
+          List<Volume> logs = cluster.nodes.subList(0, 5).stream().map(log -> log.volume).toList();
+          for (Volume log : logs) {
+            log.capacity = log.usedBytes();
+            log.flushableReserve = 4 * log.capacity;
+          }
+          int refused = cluster.clients.refused;
+          cluster.await("a refusal", () -> cluster.clients.refused > refused);
+          long full = cluster.progress().snapshot();
+
+          other.start();
+          cluster.await("room for batches", () -> cluster.progress().snapshot() > full + 20);
+          logs.forEach(log -> log.capacity = Long.MAX_VALUE);
+          logs.forEach(log -> log.flushableReserve = 0);
+        });
+  }
+
+  @Test
   void theGroupSurvivesTheLossOfItsOtherReplicasAndOfTwoCopiesOfASpool() {
     play(
         (cluster, _) -> {

@@ -52,6 +52,9 @@ final class Volume {
   /// The bytes that files may take before the reserve is reached.
   long capacity = Long.MAX_VALUE;
 
+  /// What flushes may take beyond the spare bytes.
+  long flushableReserve;
+
   /// If set, this many bytes are spare whatever the files take.
   Long fixedSpareBytes;
 
