@@ -46,6 +46,7 @@ class AllFeaturesIT {
     System.out.println(verdict);
     assertThat(verdict.broken()).as("%s", verdict).isSubsetOf(Promise.SHORT_WAIT);
     assertThat(Checker.only(Event.Undone.class, history)).anyMatch(run -> run.reverts() > 0);
+    assertThat(Checker.only(Event.Listed.class, history)).hasSize(1);
     assertThat(Checker.only(Event.DetailsRead.class, history)).isNotEmpty();
   }
 }

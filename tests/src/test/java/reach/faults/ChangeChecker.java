@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -52,6 +53,21 @@ final class ChangeChecker {
 
   List<Call> answers() {
     return reads.stream().filter(call -> call.reply().ok()).toList();
+  }
+
+  /// The acknowledged changes other than plain batches.
+  Stream<Event.Committed> corrections() {
+    Map<Integer, Event.Committed> byNumber = new TreeMap<>();
+    for (ChangeCall attempt : attempts) {
+      Change.Operation type = changes.get(attempt.change()).type();
+      if (attempt.purpose() == Purpose.COMMIT
+          && attempt.call().reply().ok()
+          && type.compareTo(Change.Operation.MIX) > 0) {
+        String action = type.name().toLowerCase(Locale.ROOT);
+        byNumber.put(attempt.change(), new Event.Committed(action, attempt.call().snapshot()));
+      }
+    }
+    return byNumber.values().stream();
   }
 
   void check(Dataset data, SnapshotOrder order, Verdict verdict) {

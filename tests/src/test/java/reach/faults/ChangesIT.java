@@ -52,6 +52,7 @@ class ChangesIT {
     assertThat(verdict.broken()).as("%s", verdict).isSubsetOf(Promise.SHORT_WAIT);
     assertThat(Checker.only(Event.Restored.class, history)).hasSize(1);
     assertThat(Checker.only(Event.Undone.class, history)).anyMatch(run -> run.reverts() > 0);
+    assertThat(Checker.only(Event.Listed.class, history)).hasSize(1);
     assertThat(Checker.only(Event.DetailsRead.class, history)).isNotEmpty();
     assertThat(Checker.only(Event.RestoredOlder.class, history)).hasSize(1);
     assertThat(Checker.only(Event.ChangeCall.class, history)).anyMatch(Event.ChangeCall::replayed);

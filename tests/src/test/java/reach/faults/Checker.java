@@ -48,6 +48,7 @@ final class Checker {
     Waits.check(everyCall, only(Event.Fault.class, events), order::awaitsItsSolver, verdict);
 
     DetailWorkload.check(events, verdict);
+    HistoryAudit.check(events, verdict);
     checkBackups(events, order, verdict);
     for (Event.Aged aged : only(Event.Aged.class, events)) {
       verdict.note("days of expiry: " + aged.days());

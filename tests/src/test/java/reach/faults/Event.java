@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Solvers.class),
   @JsonSubTypes.Type(Event.Aged.class),
   @JsonSubTypes.Type(Event.Undone.class),
+  @JsonSubTypes.Type(Event.Committed.class),
+  @JsonSubTypes.Type(Event.Listed.class),
   @JsonSubTypes.Type(Event.Stuck.class),
   @JsonSubTypes.Type(Event.End.class)
 })
@@ -131,6 +133,12 @@ sealed interface Event {
   ///
   /// @param faults where the cluster differed from its sets
   record Undone(int reverts, int refreshes, List<String> faults) implements Event {}
+
+  /// A change that the cluster's history must list was acknowledged.
+  record Committed(String action, long snapshot) implements Event {}
+
+  /// What a [HistoryAudit] read before and after the run.
+  record Listed(HistoryAudit.@Nullable State before, HistoryAudit.State after) implements Event {}
 
   /// A node stopped by itself, or the cluster made no progress although every fault was healed.
   record Stuck(String detail) implements Event {}

@@ -42,6 +42,7 @@ final class ExpiryWorkload {
   private final Random random;
   private final ExpiryModel model = new ExpiryModel(LocalDate.now(ZoneOffset.UTC).plusYears(1));
   private final List<String> faults = new ArrayList<>();
+  private final List<Event> committed = new ArrayList<>();
   private List<Count> pins = List.of();
   private String wrongClock;
   private int days;
@@ -68,6 +69,7 @@ final class ExpiryWorkload {
         stopping.set(true);
       }
       workload.history().add(living.get());
+      committed.forEach(workload.history()::add);
     };
   }
 
@@ -232,7 +234,9 @@ final class ExpiryWorkload {
     if (raw.status() != 200) {
       throw new Recorder.NoProgress(path + " gave " + raw);
     }
-    return Http.JSON.readTree(raw.body());
+    JsonNode answer = Http.JSON.readTree(raw.body());
+    HistoryAudit.entryFor(path, answer).ifPresent(committed::add);
+    return answer;
   }
 
   /// Retries take no draw from the seed, so that it decides the same days in each run.

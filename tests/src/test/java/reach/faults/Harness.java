@@ -119,6 +119,8 @@ public final class Harness {
           details ? DetailWorkload.around(faults, http, urls, data) : faults;
       Workload.Script script =
           reverts ? RevertWorkload.around(described, http, urls, data, guards) : described;
+      var audit = new HistoryAudit(http, urls.getFirst());
+      HistoryAudit.State before = audit.read();
       try (History history = new History(file, data)) {
         Questions questions =
             new Questions(data, first == 0 && changes.isEmpty() && !expiry && !details && !reverts);
@@ -132,6 +134,7 @@ public final class Harness {
           runWithChanges(
               workload, new ChangeWorkload(http, urls, history, data.changing(), changes), script);
         }
+        audit.finish(before, history);
       }
     }
 

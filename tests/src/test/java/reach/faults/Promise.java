@@ -11,6 +11,8 @@ enum Promise {
   IDEMPOTENCY,
   /// A pair counts for its days, and is gone once they have passed and no lag shows.
   EXPIRY,
+  /// The history of changes has one entry for each that took effect, and no other.
+  HISTORY,
   /// Replies have the documented statuses and headers, and plans obey their constraints.
   INTERFACE,
   /// A healed cluster repairs itself and answers.

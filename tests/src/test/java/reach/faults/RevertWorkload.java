@@ -51,6 +51,7 @@ final class RevertWorkload {
 
   private final Http http;
   private final List<String> urls;
+  private final History history;
   private final String prefix;
   private final Random random;
   private final List<String> small;
@@ -64,9 +65,10 @@ final class RevertWorkload {
   private int reverts;
   private int refreshes;
 
-  private RevertWorkload(Http http, List<String> urls, Dataset data) {
+  private RevertWorkload(Http http, List<String> urls, History history, Dataset data) {
     this.http = http;
     this.urls = urls;
+    this.history = history;
     prefix = "undone-" + data.prefix();
     random = new Random(data.seed());
     small = IntStream.range(0, SMALL_SEGMENTS).mapToObj(i -> prefix + "small/" + i).toList();
@@ -77,7 +79,7 @@ final class RevertWorkload {
   static Workload.Script around(
       Workload.Script script, Http http, List<String> urls, Dataset data, boolean guards) {
     return workload -> {
-      var own = new RevertWorkload(http, urls, data);
+      var own = new RevertWorkload(http, urls, workload.history(), data);
       own.loadLarge(Math.min(data.households() / 2, 1_000_000));
       var recorder = new Recorder(http, urls, workload.history(), data);
       try (var crew = new Crew(recorder, new SplittableRandom(data.seed()))) {
@@ -261,7 +263,11 @@ final class RevertWorkload {
     if (raw.status() != status) {
       throw new NoProgress(path + " gave " + raw);
     }
-    return Http.JSON.readTree(raw.body());
+    JsonNode answer = Http.JSON.readTree(raw.body());
+    if (status == 200) {
+      HistoryAudit.entryFor(path, answer).ifPresent(history::add);
+    }
+    return answer;
   }
 
   private static <T> T persist(Recorder.Attempt<T> attempt, Function<T, Reply> reply)
