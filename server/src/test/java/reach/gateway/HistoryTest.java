@@ -53,7 +53,7 @@ class HistoryTest extends WithStores {
             tuple("tokens", null, null, null));
     assertThat(history("?prefix=a/", TestGateway.TOKEN))
         .extracting("action")
-        .containsExactly("revert", "delete", "batches");
+        .containsExactly("erase", "revert", "delete", "batches");
     assertThat(server.get("/v1/history").body()).doesNotContain("secret-household", secret);
   }
 

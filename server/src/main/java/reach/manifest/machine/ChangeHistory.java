@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import reach.api.HistoryPage;
 import reach.manifest.Activity;
 import reach.manifest.ChangeRequest;
@@ -34,6 +35,9 @@ final class ChangeHistory {
   private static final long MINUTE_MILLIS = 60_000;
   private static final Set<String> WRITES =
       Set.of(ChangeSummary.BATCHES, ChangeSummary.REPLACE, ChangeSummary.DETAILS);
+
+  /// These have no prefixes, and may touch any segment.
+  private static final Set<String> OF_ANY_SEGMENT = Set.of("erase", "restore", "loss");
 
   /// @param id tells tokens apart that have had the same name
   record Sender(String name, long id) {
@@ -101,6 +105,12 @@ final class ChangeHistory {
       return new Entry(wallMillis, sender, snapshot, batches, summary);
     }
 
+    /// Reads only the start of the bytes, since the catalog waits while a page is sought.
+    static boolean isFrom(byte[] bytes, long sinceMillis, @Nullable Long senderId) {
+      var in = new WireReader(bytes);
+      return in.readLong() >= sinceMillis && (senderId == null || senderId == in.readLong());
+    }
+
     /// With an earlier entry of batches added in.
     Entry after(Entry earlier) {
       List<String> prefixes =
@@ -116,6 +126,7 @@ final class ChangeHistory {
 
     boolean mayTouch(String prefix) {
       return prefix.isEmpty()
+          || OF_ANY_SEGMENT.contains(summary.action())
           || requireNonNullElse(summary.prefixes(), List.<String>of()).stream()
               .anyMatch(own -> own.startsWith(prefix) || prefix.startsWith(own));
     }
@@ -209,10 +220,11 @@ final class ChangeHistory {
     var found = new ArrayList<HistoryPage.Entry>();
     long last = 0;
     for (var each : entries.headMap(asked.before(), false).descendingMap().entrySet()) {
+      if (!Entry.isFrom(each.getValue(), asked.sinceMillis(), only)) {
+        continue;
+      }
       Entry entry = Entry.of(each.getValue());
-      if (entry.wallMillis >= asked.sinceMillis()
-          && (only == null || only == entry.sender.id)
-          && entry.mayTouch(asked.prefix())) {
+      if (entry.mayTouch(asked.prefix())) {
         if (found.size() >= asked.limit()) {
           return new HistoryPage(found, Long.toString(last));
         }
