@@ -2,6 +2,9 @@ package reach.manifest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,8 +15,28 @@ import java.util.List;
 public final class PrefixCover {
   private static final int MOST_PREFIXES = 8;
   private static final int MOST_BYTES = 256;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /// A prefix that fits in two words.
+  private record Brief(long low, long high, long lowMask, long highMask, int length) {
+    static final int BYTES = 2 * Long.BYTES;
+
+    static Brief of(byte[] prefix) {
+      byte[] text = Arrays.copyOf(prefix, BYTES);
+      byte[] mask = new byte[BYTES];
+      Arrays.fill(mask, 0, prefix.length, (byte) -1);
+      return new Brief(
+          (long) WORDS.get(text, 0),
+          (long) WORDS.get(text, Long.BYTES),
+          (long) WORDS.get(mask, 0),
+          (long) WORDS.get(mask, Long.BYTES),
+          prefix.length);
+    }
+  }
 
   private final List<byte[]> prefixes = new ArrayList<>();
+  private Brief[] brief = {};
   private boolean headsOnly;
 
   public PrefixCover addAll(List<String> ids) {
@@ -25,6 +48,28 @@ public final class PrefixCover {
   }
 
   public void add(byte[] id, int offset, int length) {
+    if (offset > id.length - Brief.BYTES || !hasBriefPrefix(id, offset, length)) {
+      addByBytes(id, offset, length);
+    }
+  }
+
+  /// Runs for every row of a batch. It has no branch on the bytes, since providers may alternate.
+  private boolean hasBriefPrefix(byte[] id, int offset, int length) {
+    long low = (long) WORDS.get(id, offset);
+    long high = (long) WORDS.get(id, offset + Long.BYTES);
+    long found = 0;
+    for (Brief prefix : brief) {
+      long difference =
+          ((low ^ prefix.low) & prefix.lowMask)
+              | ((high ^ prefix.high) & prefix.highMask)
+              | ((length - prefix.length) >>> 31);
+      // Negative just if there is none.
+      found |= (difference - 1) & ~difference;
+    }
+    return found < 0;
+  }
+
+  private void addByBytes(byte[] id, int offset, int length) {
     for (byte[] prefix : prefixes) {
       if (prefix.length <= length
           && Arrays.equals(prefix, 0, prefix.length, id, offset, offset + prefix.length)) {
@@ -39,6 +84,11 @@ public final class PrefixCover {
         || prefixes.stream().mapToInt(prefix -> prefix.length).sum() > MOST_BYTES) {
       shorten();
     }
+    brief =
+        prefixes.stream()
+            .filter(prefix -> prefix.length <= Brief.BYTES)
+            .map(Brief::of)
+            .toArray(Brief[]::new);
   }
 
   public List<String> toList() {

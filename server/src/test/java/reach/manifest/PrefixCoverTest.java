@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -40,5 +41,25 @@ class PrefixCoverTest {
 
   private static List<String> cover(List<String> ids) {
     return new PrefixCover().addAll(ids).toList();
+  }
+
+  @Test
+  void theBytesAroundAnIdMakeNoDifference() {
+    var random = new Random(1);
+    for (int run = 0; run < 2_000; run++) {
+      var alone = new PrefixCover();
+      var inRows = new PrefixCover();
+      for (int left = random.nextInt(30); left > 0; left--) {
+        byte[] row = new byte[40];
+        for (int at = 0; at < row.length; at++) {
+          row[at] = (byte) (random.nextInt(8) == 0 ? "b/".charAt(random.nextInt(2)) : 'a');
+        }
+        int length = 4 + random.nextInt(16);
+        inRows.add(row, 3, length);
+        // At the very end of an array, a short ID is compared byte by byte.
+        alone.add(Arrays.copyOf(row, 3 + length), 3, length);
+      }
+      assertThat(inRows.toList()).isEqualTo(alone.toList());
+    }
   }
 }
