@@ -24,3 +24,10 @@ Past 20,000 it drops those whose neighbours are closest, so a snapshot that stoo
 ## Prefixes
 
 A filter by prefix must never hide a change. So each entry has up to eight prefixes that cover all its segments: the IDs, then their parts through the first slash, then what they have in common. A batch from many providers thus matches every filter.
+
+## What it costs
+
+On one node, with the rows of eight providers in random order, matching each row against the prefixes took 5.9% of the profile's Java samples. A cache by a hash of the first bytes went only from 55 to 40 ns a row.
+Comparing two words with every prefix, without a branch, takes 29 ns and 2.2%. Three copies should halve that share, since three quarters of the samples are outside the parser. The catalog's part is 0.4%.
+
+100,000 entries take 11 MB of a checkpoint: 10 ms to capture, 50 to write and 40 to read. A page that finds nothing held the catalog for 100 ms, and now for 14, unless an operator asks by prefix alone.

@@ -39,7 +39,9 @@ class HistoryTest extends WithStores {
     json(server.send(server.request("/v1/nodes/n1/drain").DELETE()), 200);
     server.machine.restore(server.machine.save());
 
-    assertThat(history("", TestGateway.TOKEN).reversed())
+    List<HistoryPage.Entry> all = history("", TestGateway.TOKEN).reversed();
+    assertThat(all.getFirst().detail()).isEqualTo("format level 9");
+    assertThat(all.subList(1, all.size()))
         .allMatch(entry -> entry.token().equals("(founding)") && entry.time().equals(NOON))
         .extracting("action", "prefixes", "segments", "pairs")
         .containsExactly(
@@ -76,6 +78,19 @@ class HistoryTest extends WithStores {
   }
 
   @Test
+  void aSpecThatTheClusterActivatesByItselfHasOneEntry() {
+    begin();
+    var activate = new Command.ActivateSpec(2, server.machine.newestSpec().spec().withSolver(99));
+    for (int copy = 0; copy < 2; copy++) {
+      server.machine.apply(Versioned.write(new Envelope(0, activate)));
+    }
+
+    assertThat(history("?since=2026-03-01", TestGateway.TOKEN))
+        .extracting("token", "detail")
+        .containsOnlyOnce(tuple("(cluster)", "sketch spec 2"));
+  }
+
+  @Test
   void timesChooseEntriesAndSnapshots() {
     begin();
     add("a/1,x\n");
@@ -86,7 +101,9 @@ class HistoryTest extends WithStores {
     assertThat(history("?since=2026-03-01T13:01:00%2B01:00", TestGateway.TOKEN))
         .extracting("snapshot")
         .containsExactly(snapshot());
-    assertThat(history("?since=2026-03-01", TestGateway.TOKEN)).hasSize(2);
+    assertThat(history("?since=2026-03-01", TestGateway.TOKEN))
+        .extracting("action")
+        .containsExactly("batches", "batches", "settings");
     assertThat(
             json(server.get("/v1/history/snapshot?at=2026-03-01T12:01:29.999Z"), 200)
                 .get("snapshot")

@@ -277,7 +277,7 @@ public final class ManifestMachine implements StateMachine {
     long viewBefore = layout.view().version();
     try {
       ChangeRequest asked = envelope.request();
-      Result result = asked == null ? applyAlone(envelope) : applyOnce(envelope, asked);
+      Result result = asked == null ? applyUnasked(envelope) : applyOnce(envelope, asked);
       if (!envelope.isSince070()) {
         inheritDigests();
       }
@@ -399,13 +399,26 @@ public final class ManifestMachine implements StateMachine {
     }
     var _ = judgeBearer(asked).orRefuse();
     // A token may revoke itself.
-    var sender = ChangeHistory.Sender.of(asked, layout.view());
+    Result result = applySetting(envelope, ChangeHistory.Sender.of(asked, layout.view()));
+    requests.addSetting(asked, (int) number, log.snapshot(), timeline.timeMillis());
+    return result;
+  }
+
+  /// The cluster changes a few settings by itself, such as the spec for a new solver.
+  private Result applyUnasked(Envelope envelope) {
+    return switch (envelope.command()) {
+      case Command.ActivateSpec _, Command.RaiseLevel _, Command.RevokeToken _ ->
+          applySetting(envelope, ChangeHistory.Sender.CLUSTER);
+      default -> applyAlone(envelope);
+    };
+  }
+
+  private Result applySetting(Envelope envelope, ChangeHistory.Sender sender) {
     List<Object> before = settings();
     Result result = applyAlone(envelope);
     if (!settings().equals(before)) {
       record(sender, Summaries.ofSetting(envelope.command()));
     }
-    requests.addSetting(asked, (int) number, log.snapshot(), timeline.timeMillis());
     return result;
   }
 
