@@ -140,7 +140,7 @@ class Reach:
 
     def snapshot_at(self, time):
         """The newest snapshot at a time such as "2027-01-31T23:00:00Z", if it can still be pinned."""
-        return self.call("/v1/snapshot?" + urllib.parse.urlencode({"at": time}), None, {})["snapshot"]
+        return self.call("/v1/history/snapshot?" + urllib.parse.urlencode({"at": time}), None, {})["snapshot"]
 
     def history(self, **query):
         """Yields the changes that took effect, the newest first. Takes `since` and `prefix`."""
