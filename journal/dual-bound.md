@@ -11,7 +11,7 @@ What sent plans there was the *stake*, which is what their picks lose to the pic
 A plan that it clears gets no search and no trial. Three conditions keep it from clearing too much:
 
 - **The gap is the lead that starts a race,** 1.5%. So no challenger from that list could have started one.
-- **A crowd must be on the list,** whole or with 12 members for each pick that lost to ties. If it is not, and sizes name the others, one round reads them. That round is made only after the shorter list has passed.
+- **A crowd must be on the list,** whole or with 12 members for each pick that lost to ties, [counting copies once](bugs/dual-bound-takes-copies-for-a-crowd.md). If it is not, and sizes name the others, one round reads them. That round is made only after the shorter list has passed.
 - **The count must have 95% of the bound,** and must not beat it. Otherwise the challenge runs after all.
 
 It is a gate and no proof, as it knows nothing of unlisted segments. `proved` and the floor do not use it.
