@@ -11,4 +11,6 @@
 
 **Fix.** The pace is that of about the last 0.4 s, and a slow link is remembered with its pace. A moving call is also hedged to a node that would send the whole message in a third of the time that is left.
 
+**Cost.** The batch of 13 MB over links of 20 Mbit/s sent 95, 93 and 93 MB between the sites, against 89, 82 and 86 before. It was acknowledged after 14 to 16 s, against 13 to 15, on a busy machine. The cluster was healthy as soon.
+
 **Test.** `TricklingNodeTest`.
