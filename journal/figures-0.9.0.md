@@ -43,3 +43,26 @@ This is the third run of `5d413de0`, on one machine. The waits of single machine
 - **The solver is now the largest part:** 85 core-ms a plan, where earlier studies calculated a floor of 7. The shards' queries take 80, against a calculated 18 for five groups.
 - **The tail is solving, and no longer rounds.** The slowest hundredth solve for 800 to 870 ms, against 650 to 690 in 0.8.0's quiet runs, in half the rounds. They are mostly of the classes `include`, `no-giants`, `list` and `on-top`. They have not been profiled.
 - **The limit,** with those two floors and today's ingest, is about 900 plans a second on the 23 cores that are left, if calls cost nothing. That would be a mean wait of 0.09 s.
+
+## With a cheaper bound, bitmaps in the cache, and ticks
+
+The set-up is the same, and each build's three runs alternated with the other's. No answer was compared with greedy in these two tables, and no promise was broken.
+
+| 200M wide pairs, seed 20613 | `d6ec790f`, as above | `2f784385` |
+|---|---|---|
+| p99 wait, s | 1.99, 1.47, 1.54 | 1.03, 1.12, 1.04 |
+| plans a second | 77, 100, 97 | 128, 125, 130 |
+| mean wait for the sizes, ms | 67, 34, 59 | 150, 164, 131 |
+
+The wait for a tick mostly takes the place of waiting in the queue. It will be a floor once the queue is shorter, unless ticks shorten with it as they are meant to.
+
+In the next runs the host's other tenants held the cores back for 1,906, 357, 129, 28, 11 and 1 core-seconds, in the order run. **That favours the new build in each pair,** and only the last pair is quiet.
+
+| 200M pairs, seed 20877: p99 in s, and plans a second | 0.8.0 | `e214be53` |
+|---|---|---|
+| wide, every target new | 3.3, 37; 3.0, 48; 2.1, 62 | 5.2, 32; 1.5, 92; 1.1, 118 |
+| deep | 2.3, 68; 1.6, 86; 1.5, 96 | 1.5, 100; 1.1, 115; 0.94, 141 |
+| wide, 800 planners | 102, 11; 36, 41; 21, 45 | 14, 64; 12, 88; 8.2, 115 |
+| their refusals | 1,684; 124; 0 | 0; 40; 0 |
+
+The worst new run, with every target new, waited 685 ms for the sizes. The 40 refusals came with waits of at most 13 s, far under the timeout, and have not been explained.
