@@ -518,3 +518,10 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A backlog of batches timed out together](bugs/a-backlog-of-batches-times-out-together.md)
 - [Copies of a backlog starve gateways](bugs/copies-of-a-backlog-starve-gateways.md)
 - [One large batch jammed slow links for good](bugs/one-batch-jams-slow-links.md)
+- [A node that began to trickle held a call for half a minute](bugs/a-trickling-node-holds-a-call.md)
+- [A gateway of 0.8.0 gave the newest snapshot for any time](bugs/an-old-gateway-ignores-a-time.md)
+- [A column of commit versions refused good loads, or held their rows](bugs/commit-versions-refuse-or-hold-rows.md)
+- [The dual bound took copies for a crowd](bugs/dual-bound-takes-copies-for-a-crowd.md)
+- [A full log could not be spooled](bugs/full-log-cannot-be-spooled.md)
+- [Prefixes hid erasures from the history](bugs/prefixes-hid-erasures-from-the-history.md)
+- [The cluster's own settings had no entry](bugs/the-clusters-own-settings-had-no-entry.md)
