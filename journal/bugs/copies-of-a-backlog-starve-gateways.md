@@ -10,4 +10,5 @@ and the thread that read the names, for which every batch waited, got 2% of it.
 
 **What is left.** A gateway still reads and discards every refused upload at full speed, so other clients that repeat without rest can do the same to it.
 
-My first guess was the parser, which 60 batches shared. The threads' times showed it at under a tenth of the core.
+My first guess was the parser, which 60 batches shared in equal turns, so that none might end before its deadline. `ParserCores` now serves the oldest upload first, and counts each byte as a microsecond younger, so that live batches pass a bulk load. Its gain was not measured.
+The second run showed the parser at under a tenth of the core, so it was not the cause there.
