@@ -515,7 +515,6 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Nodes that were starting overstated their disks' room](bugs/starting-nodes-overstate-room.md)
 - [Picks of three or four households get 90% to 93% of greedy](bugs/rivals-that-lead-by-one-household.md)
 - [A plan of two to five picks on top of an earlier one could get 88% of greedy](bugs/small-follow-up-plans-miss-a-pick.md)
-- [A backlog of batches timed out together](bugs/copies-of-a-backlog-starve-gateways.md)
 - [Copies of a backlog starve gateways](bugs/copies-of-a-backlog-starve-gateways.md)
 - [One large batch jammed slow links for good](bugs/one-batch-jams-slow-links.md)
 - [A node that began to trickle held a call for half a minute](bugs/a-trickling-node-holds-a-call.md)

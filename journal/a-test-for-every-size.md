@@ -80,6 +80,8 @@ The limits keep today's work, and drop only waiting, compiling and uneven load.
 **Why the last were last.** In each phase one or two groups caused most of the wait from 90% to the last, and they changed from phase to phase. All three of their replicas were 86% to 100% busy, so a call queued for 50 to 640 ms, against 4 to 20 in most groups, and a hedge found no free replica.
 Their calls cost at most a fifth more than others'. Some had a host that held a replica back by a third, and some were merging on all three replicas at once. Group 6 was slow in two phases for neither reason, and I did not find out why.
 
+Of 300 answers from before the faults, the worst had 98.5% of exact greedy's reach, and the worst error was 0.44%.
+
 The waits for the snapshot and the sizes doubled when a deputy's log node was 97% busy. [Overtaken batches](overtaken-blocks.md) were over half of its traffic.
 
 ## With 200 groups
@@ -98,11 +100,61 @@ The waits for the snapshot and the sizes doubled when a deputy's log node was 97
 A round's hubs had answered by half after 52 ms, by 90% after 78 and all after 113. Within a hub that was 13, 23 and 44 ms, for half a core-ms a call. No group stood out.
 The harness judged all of its 1,372 answers, and found every promise kept. **After the power cut [the senders' copies starved the gateways](bugs/copies-of-a-backlog-starve-gateways.md).**
 
+Of 300 of the benchmark's answers, the worst had 98.6% of greedy's reach. **The check called one a broken promise,** with a `quality_floor` of 1 and a quality of 0.9994. That was a false alarm.
+238 batches were in doubt at its snapshot, and the check tries only none of them and all. One snapshot belonged to no acknowledged batch, and with any of five unacknowledged batches that were sent just before it, the answer and greedy both reach exactly the 14,007 that it claimed. The check was left as it is.
+
 **So on 1,000 machines the gateways should be the limit.** Here they were 79% busy with three or four planners each, and the slowest hundredth of plans solved for 1.1 s. Expect about 130 plans a second with a p99 near 2 s, and 190 with 800 planners.
 That is optimistic, since a plan on 2B pairs needs more than on 200M, and those gateways follow six times the changes. A p99 of 1 s needs cheaper solving, or gateways with more cores.
+
+## The second run on 100 machines
+
+This is `e214be53`, with the same seed, on other machines. It has this release's work on reads, the solver, calls and ticks, and the two fixes above. They were not timed apart, and two single runs on such machines differ by more than small gains.
+
+| phase | median, s | p99 | longest | plans a second | refusals | acknowledgements: median, p99 |
+|---|---|---|---|---|---|---|
+| the first 64 s after the load | 0.95 | 3.9 | 8.5 | 66 | 0 | 0.8, 2.5 |
+| the next 38 s | 0.84 | 2.9 | 6.0 | 84 | 0 | 0.7, 1.5 |
+| every target new | 2.4 | 6.2 | 8.7 | 32 | 0 | 0.8, 2.1 |
+| 800 planners | 13 | 25 | 30 | 60 | 0 | 1.0, 11 |
+| 80 again, in the fifth minute | 1.0 | 3.6 | 6.5 | 69 | 0 | 0.8, 2.8 |
+| eight single faults | 1.0 to 1.5 | 3.1 to 4.7 | **34** | 49 to 69 | **2** | 0.6 to 1.2, 1.7 to 2.9 |
+| a power cut of every node | 2.3 | 71 | **93** | 20 | 95 | 49, 70 |
+
+| step | half of the machines | 90% | the last | the limit |
+|---|---|---|---|---|
+| The load is applied, s | 237 | 237 | 237 | 84 |
+| A round is answered, mean ms | 31 | 86 | 203 | 7 |
+| The same, with new targets | 61 | 187 | 611 | 13 |
+| After the power cut, s: a voter is ready | 25 | 25 | 25 | |
+| a replica | 52 | 65 | 83 | |
+| a gateway | 65 | 88 | 105 | |
+
+| ms, in the second minute | whole | snapshot | sizes | rounds | solving | the limit |
+|---|---|---|---|---|---|---|
+| the mean plan | 926 | 56 | 141 | 581 | 147 | 500 |
+| the slowest hundredth | 3,228 | 66 | 162 | 1,669 | 1,330 | |
+
+| percent of the time, during plans | computing | compiling, collecting | sending | on disk | held back | waiting |
+|---|---|---|---|---|---|---|
+| gateways | 30 | 8 | 27 | 0 | 10 | 26 |
+| replicas | 49 | 7 | 15 | 0 | 6 | 23 |
+| log nodes | 10 | 1 | 30 | 1 | 8 | 51 |
+
+**What stands in the way of 1 s is the replicas' work for a plan.** A call still costs 4.5 core-ms, against 4.8, and a plan still scans about 15M pairs. So the replicas are 77% busy, and whichever group is slowest is saturated and sets every round.
+With 800 planners one group caused 94% of the tail, and queued calls for 680 ms. Seven spares, two thirds idle, cannot help it, as a group has exactly three replicas.
+The classes `list`, `places-5000` and `target-3%` are a sixth of the plans and over half of the pairs scanned, and `list` nearly doubled its scan within five minutes of changes.
+
+**Two requirements failed.**
+
+- **Under single faults, two plans were refused, and waited 31 and 34 s.** All six waits over 20 s were `short-rows` plans that scanned 128M to 303M pairs, most in 17 or 19 rounds. With 200 groups a replica does an eleventh of that.
+- **The harness found a wait of 24 s, at the gateway that had restarted.** It was on a saturated core, said that it was ready after 26 s, and its sizes then fell 30 s behind. The harness excuses a node only until it is ready, and charged the wait to the next fault.
+  It kept every other promise, over 1,360 answers. The same befell a slow gateway after the power cut: its sizes lagged until the traffic ended, so the cluster was not healthy after 180 s. **A gateway that is behind still takes batches, which take the core that it needs to catch up.** That is not fixed.
+
+The benchmark's answers of this run got only the checks that are made as they arrive, and the pinned repeats. No batch was given up.
 
 ## Slips
 
 - The harness's audit of the first run did not finish, and left 523 answers unjudged. It bisected a hundred of the benchmark's snapshots for each batch. It now looks first just before the acknowledged one.
 - Each driver repeated 32 plans after each phase, which cost 13 core-hours. They now share the 32.
+- A replica took 51 to 77 s to be ready after its power cut, so the next two faults overlapped it, and the harness charged their calls to the first.
 - I expected a fault behind the refusals under single faults. The times of the plans showed one dear question.

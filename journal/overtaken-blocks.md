@@ -30,4 +30,7 @@ A block that shares several requests is written again as before. So is a batch w
 
 ## What it gains
 
+On 100 machines the gateways made 85 commits a second with 43 syncs, against 91 with 91. A log node took in 13 MB a second and not 26, and the busiest was at 66% and not 90%.
+The median acknowledgement fell from 1.2 s to 0.7, and a plan's wait for the sizes from 277 ms to 141. Those two are from single runs of builds that differ in much else.
+
 Two local senders on three nodes made 392 commits with 216 syncs, where each commit had needed one. The turns themselves remain, so acknowledgements still take several times as long as from one sender.

@@ -8,6 +8,8 @@ and the thread that read the names, for which every batch waited, got 2% of it.
 
 **The fix.** A large call is no longer copied to a gateway that holds another of the client's and has taken none meanwhile. After each refusal by one gateway, it rests twice as long, up to eight times `Retry-After`.
 
+**Not confirmed.** The run with four gateways was not repeated. With 24, no batch was given up before the fix or after.
+
 **What is left.** A gateway still reads and discards every refused upload at full speed, so other clients that repeat without rest can do the same to it.
 
 My first guess was the parser, which 60 batches shared in equal turns, so that none might end before its deadline. `ParserCores` now serves the oldest upload first, and counts each byte as a microsecond younger, so that live batches pass a bulk load. Its gain was not measured.
