@@ -66,3 +66,31 @@ In the next runs the host's other tenants held the cores back for 1,906, 357, 12
 | their refusals | 1,684; 124; 0 | 0; 40; 0 |
 
 The worst new run, with every target new, waited 685 ms for the sizes. The 40 refusals came with waits of at most 13 s, far under the timeout, and have not been explained.
+
+### With answers checked
+
+The command is the first one above, with the seed 21559. The host held the cores back for 103, 36, 6, 2, 1 and 8 core-seconds. No run had a refusal or a broken promise.
+
+| | 0.8.0 | `3836ae34` |
+|---|---|---|
+| p99 wait, s | 3.29, 3.22, 3.04 | 1.66, 1.45, 1.56 |
+| the same, weighted by time | 3.5, 3.5, 3.5 | 2.6, 2.3, 2.7 |
+| median wait, s | 1.91, 1.73, 1.65 | 0.78, 0.70, 0.76 |
+| plans a second | 41, 46, 47 | 98, 109, 100 |
+| core-ms a plan, less ingest | 362, 380, 377 | 182, 170, 172 |
+| rounds at the p99 | 14, 14, 14 | 7, 7, 8 |
+| cores of ingest alone | 9.4, 8.0, 7.5 | 7.1, 6.8, 7.9 |
+| worst quality, of 595 to 832 answers a run | 98.8%, 98.4%, 98.7% | 98.3%, 98.4%, 98.8% |
+
+By medians that is 2.2 times the plans, at 0.48 of the p99. The aim of half the p99 is met, and that of 2.5 times the plans is not.
+
+| ms, in the last run | queue | snapshot | sizes | shards | solving | rest | all |
+|---|---|---|---|---|---|---|---|
+| mean plan | 453 | 11 | 178 | 67 | 77 | 10 | 797 |
+| slowest hundredth | 465 | 12 | 188 | 231 | 1,266 | 130 | 2,293 |
+
+| cores | solver | shards' queries | applying and merging | network and calls | compilers and collectors | other | load generator | idle |
+|---|---|---|---|---|---|---|---|---|
+| of 32 | 7.0 | 6.4 | 4.2 | 3.4 | 2.2 | 1.9 | 1.5 | 5.2 |
+
+**The tail is still solving.** On this seed the slowest hundredth, mostly `include` and `no-giants`, solve for over 1.2 s, which is longer than 0.8.0's slowest. The solver costs 70 core-ms a plan here, against 45 in the first table of this section.
