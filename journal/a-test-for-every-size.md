@@ -158,3 +158,7 @@ The benchmark's answers of this run got only the checks that are made as they ar
 - Each driver repeated 32 plans after each phase, which cost 13 core-hours. They now share the 32.
 - A replica took 51 to 77 s to be ready after its power cut, so the next two faults overlapped it, and the harness charged their calls to the first.
 - I expected a fault behind the refusals under single faults. The times of the plans showed one dear question.
+
+## The second run's answers
+
+Afterwards 60 answers of each mix were compared with exact greedy on the 2B pairs. The worst had 98.8% of its reach, the largest error was 0.62%, and no promise was broken.

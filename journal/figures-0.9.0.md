@@ -94,3 +94,7 @@ By medians that is 2.2 times the plans, at 0.48 of the p99. The aim of half the 
 | of 32 | 7.0 | 6.4 | 4.2 | 3.4 | 2.2 | 1.9 | 1.5 | 5.2 |
 
 **The tail is still solving.** On this seed the slowest hundredth, mostly `include` and `no-giants`, solve for over 1.2 s, which is longer than 0.8.0's slowest. The solver costs 70 core-ms a plan here, against 45 in the first table of this section.
+
+So `2f784385` and `3836ae34` ran alternately on this seed. They gave 109, 59 (on a busy host) and 109 plans a second, against 105, 89 and 125, so the lower rate is the seed's.
+**But the slowest hundredth solved for 550 to 710 ms before, and 890 to 1,330 after,** and only the later build has `include` and `no-giants` among them. A change between the two made those plans dearer.
+The suspects are [following a crowd at once](tail-of-dear-plans.md), and counting copies once for the dual bound (`57ed22c2`). They have not been timed apart.
