@@ -14,6 +14,14 @@ This one was added after the first run on 100 machines, and before its own.
 5. **Does anything fail only with 200 groups?** The 100 have 18, so no round goes through a hub. Three cores cannot start 600 replicas under load, and there a gateway has no core of its own to measure.
    The test is 63 machines with 200 groups, a tenth of the data, and a sixth of the gateways, planners and changes. Each gateway then has the fan-out and the planners that it has among 1,000.
 
+These were written before the run on 1,000 machines and its rehearsals. The 100 have no hubs, and each of their replicas has eleven times the data. The 63 had no spares, and a tenth of the data.
+
+6. **Do 995 members found a cluster and plan, with twelve deputies, and spares as hubs and relays?** The rehearsal puts all their nodes on a few machines, with a little data. Another, on 18 machines, tries each step with the final build.
+7. **What do 80 and 800 planners wait on 1,000 machines, and for what?** I expect a p99 of 2 s with 80, set by the gateways' solving and by the slowest of 200 groups.
+8. **How many gateways should such a cluster have?** With 24 they should be the limit, while 301 spares are nearly idle. The run has 62, and one phase uses only 24 of them.
+9. **Does any single fault there cause a refusal or a wait of 30 s, and what does a power cut of every node cost?**
+10. **Do the promises hold there?** The harness records the faults, and 300 answers of each mix are compared with exact greedy.
+
 ## The kit
 
 The last two attempts on many machines were lost to steps that were typed by hand. [`scripts/scale`](../docs/scale.md#method) is now the same for 15 local nodes and for 1,000 machines.
