@@ -1,5 +1,6 @@
 package reach.shard;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,13 +38,16 @@ class ReplicaCopierTest {
   private final LocalNetwork network = new LocalNetwork();
   private final DiskStores stores = new DiskStores();
   private final ReplicaCopier.Copy copy = new ReplicaCopier.Copy(0, config.founders().getLast());
-  private final AtomicLong sentOfRuns = new AtomicLong();
+  private final List<Lease> leases = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> suspected = new CompletableFuture<>();
-  private volatile long failsAfter = Long.MAX_VALUE;
+  private volatile long failsAt = Long.MAX_VALUE;
   private Store original;
   private List<Path> files;
   private long runBytes;
   private ReplicaFolders folders;
+
+  /// One attempt. Its reads arrive in any order, and some after it has ended.
+  private record Lease(long failsAt, AtomicLong sentOfRuns) {}
 
   @TempDir Path temp;
 
@@ -70,7 +74,10 @@ class ReplicaCopierTest {
     source.serve(
         ReplicaSource.ACQUIRE,
         ReplicaSource.Acquire.class,
-        _ -> new ReplicaSource.Offer(1, offered));
+        _ -> {
+          leases.add(new Lease(failsAt, new AtomicLong()));
+          return new ReplicaSource.Offer(leases.size(), offered);
+        });
     source.serve(
         ReplicaSource.RELEASE,
         ReplicaSource.Release.class,
@@ -82,10 +89,13 @@ class ReplicaCopierTest {
             (request, _) -> {
               var read = Versioned.read(request, ReplicaSource.Read.class);
               Path file = files.get(read.file());
-              if (sentOfRuns.get() > failsAfter) {
-                throw new Refusal(Reason.UNAVAILABLE, "the link is down");
+              Lease lease = leases.get((int) read.lease() - 1);
+              if (stores.neverChanges(file)) {
+                if (bytesOfRunsBefore(file) + read.offset() >= lease.failsAt) {
+                  throw new Refusal(Reason.UNAVAILABLE, "the link is down");
+                }
+                lease.sentOfRuns.addAndGet(read.length());
               }
-              sentOfRuns.addAndGet(stores.neverChanges(file) ? read.length() : 0);
               return source.disk().read(file, read.offset(), read.length());
             });
     folders = new ReplicaFolders(source.disk(), Files.createDirectory(temp.resolve("data")));
@@ -100,7 +110,7 @@ class ReplicaCopierTest {
   void aCopyOpensAsTheOriginal() throws IOException {
     assertThat(newProcess().copy(copy, 1, () -> {})).isEqualTo(Result.STAGED);
 
-    assertThat(sentOfRuns).hasValue(runBytes);
+    assertThat(leases.getLast().sentOfRuns).hasValue(runBytes);
     assertIsWhole();
   }
 
@@ -110,8 +120,8 @@ class ReplicaCopierTest {
     long kept = stagedRuns().stream().mapToLong(ReplicaCopierTest::size).sum();
 
     assertThat(newProcess().copy(copy, 1, () -> {})).isEqualTo(Result.STAGED);
-    assertThat(kept).isGreaterThan(runBytes / 8);
-    assertThat(sentOfRuns).hasValue(runBytes - kept);
+    assertThat(kept).isBetween(runBytes / 2, runBytes - 1);
+    assertThat(leases.getLast().sentOfRuns).hasValue(runBytes - kept);
     assertIsWhole();
   }
 
@@ -128,7 +138,7 @@ class ReplicaCopierTest {
   @Test
   void anAttemptThatGetsNoFurtherIsNotWorthResuming() throws IOException {
     ReplicaCopier copier = newProcess();
-    failsAfter = runBytes / 2;
+    failsAt = runBytes / 2;
     assertThat(copier.copy(copy, 1, () -> {})).isEqualTo(Result.INTERRUPTED);
     assertThat(copier.interrupted()).contains(copy);
 
@@ -152,10 +162,19 @@ class ReplicaCopierTest {
   }
 
   private void interruptHalfway() throws IOException {
-    failsAfter = runBytes / 2;
+    failsAt = runBytes / 2;
     assertThat(newProcess().copy(copy, 1, () -> {})).isEqualTo(Result.INTERRUPTED);
-    failsAfter = Long.MAX_VALUE;
-    sentOfRuns.set(0);
+    failsAt = Long.MAX_VALUE;
+  }
+
+  /// Runs are copied with the largest first.
+  private long bytesOfRunsBefore(Path run) {
+    return files.stream()
+        .filter(stores::neverChanges)
+        .sorted(Comparator.comparingLong(ReplicaCopierTest::size).reversed())
+        .takeWhile(other -> !other.equals(run))
+        .mapToLong(ReplicaCopierTest::size)
+        .sum();
   }
 
   private List<Path> stagedRuns() throws IOException {
