@@ -196,7 +196,7 @@ everything queues behind it. We changed nothing. The machine was busy with other
 The first workload's truth is a union of batches, and it finds a lost acknowledgement's snapshot by probing a marker. Neither works
 once a pair can be removed. With keys no probing is needed: a producer repeats a request until it is acknowledged, and the answer names
 the snapshot of the one copy that took effect. One producer for each segment gives each pair's changes an order, and an erasure gives the same
-result in any order. So [the second workload](../docs/testing.md#removals-and-corrections) is judged by a plain replay. It has data of its own, and the first is unchanged.
+result in any order. So [the second workload](../docs/testing.md#further-workloads) is judged by a plain replay. It has data of its own, and the first is unchanged.
 
 A replay is exempt from the order of snapshots only if it is marked. Since a false mark could then hide a stale answer, a marked one must
 still be no older than what was known when its key was first sent.

@@ -7,6 +7,11 @@
 ///     recovery.history  keeps the other nodes from mixing with a catalog that lost commits
 ///
 /// Raft is described by Diego Ongaro in "Consensus: Bridging Theory and Practice" (2014), which comments here call the Raft thesis. [reach.catalog.CatalogClient] is safe to share between threads, and the records are immutable.
+///
+/// Under load, in a cluster without deputies, the leader lets large blocks wait up to 70 ms for
+/// each other. Small batches never wait, nor does a producer that sends one batch at a time. The
+/// leader answers a read from memory once a majority of the voters, counting only those that have
+/// caught up, confirm its term. If too few do, the read goes through the log.
 @NullMarked
 package reach.catalog;
 

@@ -6,6 +6,14 @@
 /// - Any deputy can serve any node, and a node whose deputies all fail asks the voters itself.
 ///
 /// Every class is safe to share between threads. Each kind of call has one thread on a deputy.
+///
+/// ## Failures
+///
+/// | failure | what happens |
+/// |---|---|
+/// | A deputy is dead or slow. | A node asks its next one after 0.3 s. For names it waits 0.8 to 8 s, or 2 s if the deputy stops answering pings. |
+/// | All three of a node's deputies fail. | It asks the voters itself: after 3 s if the deputies are silent, and otherwise 20 s. It waits ten times as long if the catalog has not answered it since it started. |
+/// | Two deputies bring the leader no answer from a node. | The leader calls the node itself. |
 @NullMarked
 package reach.deputy;
 

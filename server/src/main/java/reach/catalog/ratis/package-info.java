@@ -8,6 +8,15 @@
 ///
 /// [reach.catalog.ratis.RatisInstance] is the way in. It is safe to share between threads, but only
 /// the supervisor's thread maintains and closes it.
+///
+/// ## Self-repair
+///
+/// | fault | what the voter does |
+/// |---|---|
+/// | A torn last write | Drops it. If later pages of it reached the disk, it keeps a copy in `torn/`. The marks would show if acknowledged entries went with it. |
+/// | A failed sync | Starts over, and writes its last log segment to a new file. |
+/// | A damaged log segment | At a start, keeps the entries before it and gets the rest from the leader. While it runs, writes a checkpoint from memory and drops the log up to it. |
+/// | A damaged checkpoint or name log | Copies the leader's, and keeps its own files in `damaged/` until it has caught up. |
 @NullMarked
 package reach.catalog.ratis;
 
