@@ -37,7 +37,7 @@ public final class TokenCommand {
               names = "--role",
               paramLabel = "ROLE",
               required = true,
-              description = "planner, producer or operator.")
+              description = "planner, producer, operator, eraser or backup.")
           Token.Role role,
       @Option(
               names = "--prefix",

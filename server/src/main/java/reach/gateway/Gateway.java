@@ -4,6 +4,9 @@ import static io.javalin.http.HandlerType.DELETE;
 import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static reach.gateway.http.Access.Right.BACK_UP;
+import static reach.gateway.http.Access.Right.BASICS;
+import static reach.gateway.http.Access.Right.ERASE;
 import static reach.gateway.http.Access.Right.METRICS;
 import static reach.gateway.http.Access.Right.OPERATE;
 import static reach.gateway.http.Access.Right.OWN;
@@ -188,8 +191,8 @@ public final class Gateway implements AutoCloseable {
     router.add(POST, "/v1/details", PRODUCE, queues.batches(), details::describe);
     var erasures =
         new ErasureRoutes(backend, removals, config.sharding(), ChangeIds.ofErasures(cluster));
-    router.add(POST, "/v1/erasures", OPERATE, queues.batches(), erasures::erase);
-    router.add(GET, "/v1/erasures/{id}", OPERATE, queues.control(), erasures::status);
+    router.add(POST, "/v1/erasures", ERASE, queues.batches(), erasures::erase);
+    router.add(GET, "/v1/erasures/{id}", ERASE, queues.control(), erasures::status);
 
     var queries = new QueryRoutes(backend.queries(), cluster);
     router.add(POST, "/v1/plans", PLAN, queues::forQuery, queries::plan);
@@ -201,10 +204,10 @@ public final class Gateway implements AutoCloseable {
     var control = new ControlRoutes(backend, cluster);
     AdmissionQueue queue = queues.control();
     var history = new HistoryRoutes(backend.manifest());
-    router.add(GET, "/v1/snapshot", READ, queue, history::snapshot);
-    router.add(GET, "/v1/history", READ, queue, history::list);
+    router.add(GET, "/v1/snapshot", BASICS, queue, history::snapshot);
+    router.add(GET, "/v1/history", BASICS, queue, history::list);
     router.add(GET, "/v1/history/snapshot", READ, queue, history::snapshotAt);
-    router.add(GET, "/v1/fence", READ, queue, control::fence);
+    router.add(GET, "/v1/fence", BASICS, queue, control::fence);
     router.add(GET, "/v1/sketch-specs/current", READ, queue, control::currentSpec);
     router.add(POST, Router.INIT, OPERATE, queue, control::init);
     router.add(POST, "/v1/sketch-specs", OPERATE, queue, control::changeSpec);
@@ -220,7 +223,7 @@ public final class Gateway implements AutoCloseable {
     router.add(GET, "/v1/voters", READ, queue, control::voters);
     router.add(POST, "/v1/voters", OPERATE, queue, control::changeVoters);
     var digests = new DigestRoutes(backend);
-    router.add(GET, "/v1/digests", READ, queue, digests::show);
+    router.add(GET, "/v1/digests", BASICS, queue, digests::show);
     router.add(POST, "/v1/digests", OPERATE, queue, digests::set);
     var expiry = new ExpiryRoutes(backend, config.sharding(), large.room());
     router.add(GET, "/v1/expiry", OPERATE, queue, expiry::list);
@@ -234,7 +237,7 @@ public final class Gateway implements AutoCloseable {
     router.add(GET, "/v1/pin-period", READ, queue, pins::show);
     router.add(POST, "/v1/pin-period", OPERATE, queue, pins::set);
     var backups = new BackupRoutes(backend.backups(), backend.manifest());
-    router.add(POST, "/v1/backups", OPERATE, queue, backups::backUp);
+    router.add(POST, "/v1/backups", BACK_UP, queue, backups::backUp);
     router.add(POST, "/v1/restores", OPERATE, queue, backups::restore);
     router.add(GET, "/metrics", METRICS, queue, this::metrics);
   }

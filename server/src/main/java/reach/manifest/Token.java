@@ -7,10 +7,13 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import reach.base.Reason;
+import reach.base.Refusal;
 
 /// A credential for the HTTP interface. The secret itself is stored nowhere.
 ///
@@ -24,7 +27,36 @@ public record Token(
   public enum Role {
     PLANNER,
     PRODUCER,
-    OPERATOR;
+    OPERATOR,
+    /// From format level 9 on, as is the next.
+    ERASER,
+    BACKUP;
+
+    /// The role with this [#label].
+    public static Role labelled(String label) {
+      return Arrays.stream(values())
+          .filter(role -> role.label().equals(label))
+          .findAny()
+          .orElseThrow(
+              () ->
+                  new Refusal(
+                      Reason.MALFORMED,
+                      "role must be planner, producer, operator, eraser or backup"));
+    }
+
+    /// Whether it is for one job, and may not even read the cluster's status.
+    public boolean isNarrow() {
+      return this == ERASER || this == BACKUP;
+    }
+
+    /// The other roles' work concerns every segment.
+    void requireToTakePrefixes() {
+      require(this == PLANNER || this == PRODUCER, tokenInWords() + " cannot have prefixes");
+    }
+
+    public String tokenInWords() {
+      return (this == OPERATOR || this == ERASER ? "an " : "a ") + label() + " token";
+    }
 
     /// The role as requests and people write it.
     public String label() {
@@ -60,7 +92,9 @@ public record Token(
   }
 
   public Token {
-    require(team == null || role != Role.OPERATOR, "an operator's token cannot have prefixes");
+    if (team != null) {
+      role.requireToTakePrefixes();
+    }
     require(
         name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}"),
         "a token's name is 1 to 64 letters, digits, dots, dashes or underscores, and starts with a"

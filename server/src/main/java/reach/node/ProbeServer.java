@@ -69,7 +69,7 @@ final class ProbeServer implements AutoCloseable {
     server.start();
   }
 
-  /// Any token may read the metrics, as at a gateway. Only issued ones need the catalog.
+  /// The same tokens may read the metrics as at a gateway. Only issued ones need the catalog.
   static ProbeServer start(
       NodeConfig config,
       ManifestClient manifest,
@@ -85,7 +85,7 @@ final class ProbeServer implements AutoCloseable {
                 || founding.isMetricsToken(token)
                 || new Authenticator(manifest)
                     .authenticate(token, Deadline.after(Timing.ATTEMPT_TIMEOUT))
-                    .filter(_ -> !tags.hasEnded(token))
+                    .filter(found -> !found.role().isNarrow() && !tags.hasEnded(token))
                     .isPresent();
     return new ProbeServer(config, validToken, unready, obstacle, meters);
   }
@@ -134,7 +134,7 @@ final class ProbeServer implements AutoCloseable {
     try {
       return validToken.test(Bearer.tokenIn(header))
           ? new Answer(200, meters.scrape())
-          : new Answer(401, "the token is wrong or revoked\n");
+          : new Answer(401, "the token is wrong or revoked, or may not read metrics\n");
     } catch (Refusal refusal) {
       return new Answer(refusal.reason().status(), refusal.detail() + "\n");
     }

@@ -9,7 +9,11 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reach.wire.FormatLevel;
 
 class AccessTest extends WithGateway {
   private static final List<String> OPERATORS_ONLY =
@@ -84,6 +88,51 @@ class AccessTest extends WithGateway {
         .contains("POST /v1/plans", "POST /v1/reach", "GET /v1/segments", "GET /v1/segment-ids");
   }
 
+  @Test
+  void narrowRolesMayDoOnlyTheirOneJob() {
+    server.found(FormatLevel.THIRD);
+    List<String> basics =
+        List.of("GET /v1/snapshot", "GET /v1/fence", "GET /v1/digests", "GET /v1/history");
+    assertThat(openTo(issue("eraser")))
+        .containsAll(basics)
+        .filteredOn(route -> !basics.contains(route))
+        .containsExactlyInAnyOrder("POST /v1/erasures", "GET /v1/erasures/{id}");
+    assertThat(openTo(issue("backup")))
+        .containsAll(basics)
+        .filteredOn(route -> !basics.contains(route))
+        .containsExactly("POST /v1/backups");
+  }
+
+  @Test
+  void aBackupTokenGivesUpNoBackups() {
+    server.found(FormatLevel.THIRD);
+    String secret = issue("backup");
+    Function<String, HttpResponse<String>> order =
+        more ->
+            server.send(
+                server
+                    .anonymous("/v1/backups")
+                    .header("Authorization", "Bearer " + secret)
+                    .POST(
+                        BodyPublishers.ofString("{\"id\": \"1\", \"place\": \"/b\"" + more + "}")));
+    json(order.apply(""), 202);
+    assertThat(problem(order.apply(", \"forget\": true"), 403)).contains("only an operator");
+    assertThat(problem(order.apply(", \"take_over\": true"), 403)).contains("only an operator");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"eraser", "backup"})
+  void narrowRolesTakeNoPrefixesAndWaitForTheUpgrade(String role) {
+    server.found(FormatLevel.SECOND);
+    String request = "{\"name\": \"job\", \"role\": \"" + role + "\"%s}";
+    assertThat(
+            problem(server.post("/v1/tokens", request.formatted(", \"prefixes\": [\"a/\"]")), 400))
+        .contains("cannot have prefixes");
+    assertThat(problem(server.post("/v1/tokens", request.formatted("")), 409))
+        .contains("reach upgrade");
+    assertThat(server.machine.layout().view().tokens()).isEmpty();
+  }
+
   /// The value is HMAC-SHA256 as `openssl dgst` gives it. Monitors keep it across upgrades.
   @Test
   void theMetricsTokenReadsMetricsAndNothingElse() {
@@ -124,6 +173,14 @@ class AccessTest extends WithGateway {
         .filter(route -> !route.endsWith("/status"))
         .filter(route -> !(role.equals("operator") && route.endsWith("/upgrade")))
         .filter(route -> call(route, secret).statusCode() == 403)
+        .toList();
+  }
+
+  /// Of the routes that need a token.
+  private List<String> openTo(String secret) {
+    return OpenApiTest.routes(server)
+        .filter(route -> call(route, "wrong").statusCode() == 401)
+        .filter(route -> call(route, secret).statusCode() != 403)
         .toList();
   }
 

@@ -90,6 +90,7 @@ import reach.runtime.Versioned;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.sketch.Sharding;
+import reach.sketch.SketchSpec;
 import reach.solver.Gather;
 import reach.solver.PastReader;
 import reach.solver.Queries;
@@ -253,6 +254,11 @@ public final class TestGateway implements AutoCloseable, Queries {
 
   private interface Start {
     Gateway get() throws IOException;
+  }
+
+  void found(int level) {
+    var found = new Command.Found("first", SketchSpec.DEFAULT, level);
+    var _ = machine.apply(Versioned.write(new Envelope(0, found)));
   }
 
   /// Later requests go to a new gateway of the same cluster.

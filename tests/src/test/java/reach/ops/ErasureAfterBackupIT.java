@@ -34,10 +34,10 @@ class ErasureAfterBackupIT extends WithCluster {
     ingest("a");
     ingest("b");
     assertThat(erase("b-1").savedForRestore()).isNull();
-    run("backup", "--to", place).succeeded();
-    assertThat(
-            launch("erase", Files.writeString(temp.resolve("opt-outs.txt"), "a-1\n")).succeeded())
-        .contains("Saved with the backups");
+    run("backup", "--to", place, "--token-file", tokenFile("backup")).succeeded();
+    Path optOuts = Files.writeString(temp.resolve("opt-outs.txt"), "a-1\n");
+    assertThat(launch("erase", optOuts, "--token-file", tokenFile("eraser")).succeeded())
+        .contains("Found 1 of 1", "Saved with the backups");
     Outcome.of("prune", place, "--keep", 1).succeeded();
 
     startAfresh();
@@ -233,5 +233,10 @@ class ErasureAfterBackupIT extends WithCluster {
     down();
     SafeFiles.deleteTree(dir());
     up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
+  }
+
+  private Path tokenFile(String role) throws Exception {
+    String secret = Outcome.of("token", "create", role, "--role", role, "--dir", dir()).succeeded();
+    return Files.writeString(temp.resolve(role + ".token"), secret);
   }
 }

@@ -86,6 +86,10 @@ public record BackupRoutes(Backend.Backups backups, ManifestClient manifest) {
     require(
         !body.text("id").isEmpty(), "id is required: a new one each time, such as a random UUID");
     body.require("place");
+    // Either gives up backups that have been made.
+    if (!exchange.caller().isOperator() && (body.flag(FORGET) || body.flag(TAKE_OVER))) {
+      throw new Refusal(Reason.FORBIDDEN, "only an operator may forget a place, or take one over");
+    }
     if (kind == Order.Kind.BACKUP && body.flag(FORGET)) {
       return forget(Location.canonical(body.text("place")), exchange.deadline());
     }

@@ -2,7 +2,6 @@ package reach.gateway.admin;
 
 import java.io.IOException;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,6 @@ import reach.api.Bearer;
 import reach.api.IssuedToken;
 import reach.api.When;
 import reach.base.Deadline;
-import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.IssuedSecrets;
 import reach.gateway.change.Idempotency;
@@ -98,12 +96,7 @@ public record TokenRoutes(Backend backend) {
 
   /// It has no secret yet.
   private static Token tokenIn(JsonBody body) {
-    Token.Role role =
-        Arrays.stream(Token.Role.values())
-            .filter(candidate -> candidate.label().equals(body.text("role")))
-            .findAny()
-            .orElseThrow(
-                () -> new Refusal(Reason.MALFORMED, "role must be planner, producer or operator"));
+    Token.Role role = Token.Role.labelled(body.text("role"));
     Long seconds = body.whole("expires_seconds");
     return new Token(
         body.text("name"),

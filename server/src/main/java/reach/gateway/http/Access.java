@@ -56,25 +56,33 @@ public record Access(FoundingToken foundingToken, IssuedSecrets tags, Authentica
   public enum Right {
     METRICS,
     STATUS,
+    /// To read what a client needs for any change, and its own history.
+    BASICS,
     READ,
     SEARCH,
     PLAN,
     PRODUCE,
     /// To delete and revert whole segments.
     OWN,
+    ERASE,
+    BACK_UP,
     OPERATE;
 
     boolean heldBy(Token token) {
       Token.Role role = token.role();
       boolean ownsItsSegments = role == Token.Role.PRODUCER && token.team() != null;
-      return switch (this) {
-        case METRICS, STATUS, READ -> true;
-        case SEARCH -> role != Token.Role.PRODUCER || ownsItsSegments;
-        case PLAN -> role != Token.Role.PRODUCER;
-        case PRODUCE -> role != Token.Role.PLANNER;
-        case OWN -> role == Token.Role.OPERATOR || ownsItsSegments;
-        case OPERATE -> role == Token.Role.OPERATOR;
-      };
+      return role == Token.Role.OPERATOR
+          || switch (this) {
+            case BASICS -> true;
+            case METRICS, STATUS, READ -> !role.isNarrow();
+            case SEARCH -> role == Token.Role.PLANNER || ownsItsSegments;
+            case PLAN -> role == Token.Role.PLANNER;
+            case PRODUCE -> role == Token.Role.PRODUCER;
+            case OWN -> ownsItsSegments;
+            case ERASE -> role == Token.Role.ERASER;
+            case BACK_UP -> role == Token.Role.BACKUP;
+            case OPERATE -> false;
+          };
     }
 
     /// Status and metrics are what tell an operator of a lost quorum, so they are served during it.
@@ -118,7 +126,7 @@ public record Access(FoundingToken foundingToken, IssuedSecrets tags, Authentica
           "the token ended when the cluster's authority was replaced; an operator must revoke it and issue another");
     }
     if (!right.heldBy(token)) {
-      throw new Refusal(Reason.FORBIDDEN, "a " + token.role().label() + " token may not do this");
+      throw new Refusal(Reason.FORBIDDEN, token.role().tokenInWords() + " may not do this");
     }
     if (token.team() != null && !TEAM_ROUTES.contains(route)) {
       throw new Refusal(Reason.FORBIDDEN, "a token with prefixes may not do this");

@@ -143,6 +143,9 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   ///   revocation.
   public String createToken(
       Token wanted, LongFunction<String> secretAt, Runnable checkIssuer, Deadline deadline) {
+    if (wanted.role().isNarrow()) {
+      requireThirdLevel("the role " + wanted.role().label(), deadline);
+    }
     // A token that cannot be confirmed would take its name, and its secret might be lost.
     mark("no token was made. Ask again", deadline);
     String made =
@@ -159,6 +162,13 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
             });
     LOG.info("Made the {} token {}", wanted.role().label(), wanted.name());
     return made;
+  }
+
+  private void requireThirdLevel(String feature, Deadline deadline) {
+    manifest.head(deadline);
+    if (manifest.layout().view().level() < FormatLevel.THIRD) {
+      throw new Refusal(Reason.CONFLICT, feature + " can be used only after `reach upgrade`");
+    }
   }
 
   /// Revokes the expired tokens that hold a new one's name or room, and returns the view after
