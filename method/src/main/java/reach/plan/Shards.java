@@ -14,7 +14,8 @@ public interface Shards {
 
   int groups();
 
-  /// One round: exactly one reply from each group, or a refusal.
+  /// One round: exactly one reply from each group, or a refusal. Several groups' sketches and
+  /// counts may come merged in one reply.
   List<Reply> ask(List<Question> questions);
 
   /// The same for a long job, which other queries must not wait for.

@@ -65,6 +65,33 @@ public record Marked(Lists lists, int[] marks) implements Sketch {
     return columns;
   }
 
+  /// The same, as one sketch.
+  public static Marked joinColumns(List<Marked> parts) {
+    int[] lengths = new int[parts.getFirst().lists.size()];
+    for (Marked part : parts) {
+      Arrays.setAll(lengths, place -> lengths[place] + part.lists.length(place));
+    }
+    Lists all = Lists.ofLengths(lengths);
+    int[] next = all.starts().clone();
+    int offset = 0;
+    for (Marked part : parts) {
+      part.appendTo(all.entries(), offset, next);
+      offset += part.marks.length;
+    }
+    return new Marked(all, marksOf(parts));
+  }
+
+  private void appendTo(int[] columns, int offset, int[] next) {
+    int[] entries = lists.entries();
+    for (int place = 0; place < lists.size(); place++) {
+      int at = next[place];
+      for (int i = lists.start(place), end = lists.end(place); i < end; i++) {
+        columns[at++] = entries[i] + offset;
+      }
+      next[place] = at;
+    }
+  }
+
   private void appendTo(int[][] columns, int offset, int[] next) {
     int[] entries = lists.entries();
     for (int place = 0; place < columns.length; place++) {

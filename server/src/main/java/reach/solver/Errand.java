@@ -49,6 +49,7 @@ final class Errand {
   private static final Duration DEADLINE_POLL = Duration.ofMillis(250);
 
   final Kind kind;
+  final Merging merging;
   final Deadline deadline;
   final long snapshot;
   private final Sharding sharding;
@@ -57,10 +58,11 @@ final class Errand {
   /// Of the request, if every group gets the same.
   private final long digest;
 
-  Errand(Sharding sharding, byte[] request, Kind kind, Deadline deadline) {
+  Errand(Sharding sharding, byte[] request, Kind kind, Merging merging, Deadline deadline) {
     this.sharding = sharding;
     this.request = new RequestSplitter(request, sharding);
     this.kind = kind;
+    this.merging = merging;
     this.deadline = deadline;
     snapshot = Request.snapshotOf(request);
     digest = Request.digestOf(request);

@@ -15,9 +15,10 @@ import reach.wire.WireWriter;
 /// A shard node's part in a round to many groups: it puts a gateway's request to one section of
 /// them. It keeps nothing, so any node could do it, and the gateway still checks every reply.
 ///
-/// A request is a format version, the section, the [Errand.Kind] and the groups' request. The
-/// answer is each group's reply in turn, with its length. Sums are added up on the way: the last
-/// reply carries the sum, and the others an empty tally.
+/// A request is a format version, the section, the [Errand.Kind], the groups' request and the
+/// [Merging], which release 0.8.0 neither sends nor reads. The answer is each group's reply in
+/// turn, with its length. Sums are added up on the way: the last reply carries the sum, and the
+/// others an empty tally.
 public final class Hub {
   static final String METHOD = "shard.hub";
   private static final int VERSION = 1;
@@ -32,13 +33,14 @@ public final class Hub {
     routes.transport.serve(METHOD, new Hub(routes)::answer);
   }
 
-  static byte[] request(Section section, Errand.Kind kind, byte[] request) {
+  static byte[] request(Section section, Errand.Kind kind, Merging merging, byte[] request) {
     WireWriter out = new WireWriter(request.length + 64);
     out.writeVarint(VERSION);
     out.writeInt(section.first());
     out.writeInt(section.end());
     out.writeText(kind.name());
     out.writeBytes(request);
+    out.writeText(merging.name());
     return out.toBytes();
   }
 
@@ -50,7 +52,9 @@ public final class Hub {
     require(
         section.first() >= 0 && section.size() > 0 && section.end() <= routes.sharding.groups(),
         "no such groups");
-    Errand errand = new Errand(routes.sharding, in.readBytes(), kind, deadline);
+    byte[] request = in.readBytes();
+    Merging merging = in.hasMore() ? Merging.valueOf(in.readText()) : Merging.NONE;
+    Errand errand = new Errand(routes.sharding, request, kind, merging, deadline);
 
     List<byte[]> replies = new ArrayList<>();
     Route.Receiver keep = (_, reply) -> replies.add(reply);
@@ -58,8 +62,19 @@ public final class Hub {
         .asHub(section, kind)
         .deliver(errand, kind.isSummed() ? summing(section, errand, keep) : keep);
     WireWriter out = new WireWriter(replies.stream().mapToInt(reply -> reply.length + 10).sum());
-    replies.forEach(out::writeBytes);
+    (merging == Merging.NONE ? replies : merged(section, errand, replies)).forEach(out::writeBytes);
     return out.toBytes();
+  }
+
+  /// If one is not to this request, all stay as they are, and the gateway refuses that one.
+  private static List<byte[]> merged(Section section, Errand errand, List<byte[]> replies) {
+    List<Reply> checked = new ArrayList<>();
+    try {
+      replies.forEach(reply -> checked.add(errand.read(section.first() + checked.size(), reply)));
+    } catch (Refusal _) {
+      return replies;
+    }
+    return errand.merging.merge(checked).stream().map(Reply::toBytes).toList();
   }
 
   private static Route.Receiver summing(Section section, Errand errand, Route.Receiver next) {

@@ -13,7 +13,8 @@ import reach.wire.WireReader;
 /// One call to a [Hub] for each section.
 ///
 /// @param hubGroup the group whose replicas are a section's hubs, if only as a last resort
-record HubRoute(List<Section> sections, Hubs hubs, ToIntFunction<Section> hubGroup)
+/// @param merges whether the hubs have time to spare for [Merging]
+record HubRoute(List<Section> sections, Hubs hubs, ToIntFunction<Section> hubGroup, boolean merges)
     implements Route {
   /// Reaches any hub of a section, and keeps trying until the deadline.
   @FunctionalInterface
@@ -23,12 +24,13 @@ record HubRoute(List<Section> sections, Hubs hubs, ToIntFunction<Section> hubGro
 
   @Override
   public void deliver(Errand errand, Receiver receiver) {
+    Merging merging = merges ? errand.merging : Merging.NONE;
     errand.visit(
         sections,
         section ->
             hubs.call(
                 section,
-                Hub.request(section, errand.kind, errand.requestFor(section)),
+                Hub.request(section, errand.kind, merging, errand.requestFor(section)),
                 errand.deadline),
         (section, call) -> {
           if (!Refusals.endsWithin(call, Errand.beforeRollCall(errand.deadline))) {
@@ -50,7 +52,10 @@ record HubRoute(List<Section> sections, Hubs hubs, ToIntFunction<Section> hubGro
     errand.visit(
         section.groups().stream().sorted(Comparator.comparing(g -> g.first() != first)).toList(),
         group ->
-            hubs.call(section, Hub.request(group, Errand.Kind.ANSWERS, empty), errand.deadline),
+            hubs.call(
+                section,
+                Hub.request(group, Errand.Kind.ANSWERS, Merging.NONE, empty),
+                errand.deadline),
         (group, call) -> {
           errand.waitFor(CompletableFuture.anyOf(late, call));
           if (errand.deadline.passed()) {

@@ -135,7 +135,8 @@ public final class Routes {
           // The roll call of a late section asks for single groups.
           return part.size() > 1 ? timer.timing(part.first(), call) : call;
         },
-        table::group);
+        table::group,
+        table.hasSpares());
   }
 
   private boolean isDirect() {

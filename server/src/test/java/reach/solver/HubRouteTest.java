@@ -34,12 +34,14 @@ class HubRouteTest {
               calls.add(new CompletableFuture<>());
               return calls.getLast();
             },
-            Section::first);
+            Section::first,
+            /* merges= */ false);
     var errand =
         new Errand(
             new Sharding(2, 2),
             new Request(1, List.of()).toBytes(),
             Errand.Kind.SUMS,
+            Merging.NONE,
             Deadline.after(clock, HOURS));
 
     assertThatThrownBy(() -> route.deliver(errand, (_, _) -> {}))

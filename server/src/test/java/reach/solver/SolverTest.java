@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +97,7 @@ class SolverTest {
     for (int group = 0; group < sharding.groups(); group++) {
       stores.add(open(group));
     }
+    List<Member> nodes = Stream.concat(NODES.stream(), spares().stream()).toList();
     manifest =
         new ManifestReader() {
           @Override
@@ -105,7 +107,7 @@ class SolverTest {
 
           @Override
           public List<Member> shardNodes() {
-            return NODES;
+            return nodes;
           }
 
           @Override
@@ -133,7 +135,14 @@ class SolverTest {
               applied);
       servers.add(StepServer.start(routes.stream(), replicas));
     }
+    for (Member spare : spares()) {
+      servers.add(routesOf(spare.name(), spare.rpc()).serveSelf());
+    }
     solver = solverOn("gateway", NAMES);
+  }
+
+  List<Member> spares() {
+    return List.of();
   }
 
   int groups() {
@@ -748,7 +757,7 @@ class SolverTest {
     return new When(snapshot, null, 30_000);
   }
 
-  private static Member node(int port) {
+  static Member node(int port) {
     return new Member("n" + port, List.of(Role.SHARD), "rack", "node", port);
   }
 }
