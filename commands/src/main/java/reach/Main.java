@@ -40,6 +40,7 @@ import reach.ops.DrainCommand;
 import reach.ops.ForgetCommand;
 import reach.ops.InitCommand;
 import reach.ops.NodeCommand;
+import reach.ops.PrepareCommand;
 import reach.ops.PruneCommand;
 import reach.ops.RestoreCommand;
 import reach.ops.RolloutCommand;
@@ -83,6 +84,7 @@ import reach.ops.VoterCommand;
       VoterCommand.class,
       UpgradeCommand.class,
       ConfigureCommand.class,
+      PrepareCommand.class,
       NodeCommand.class,
       InitCommand.class,
       BackupCommand.class,

@@ -381,6 +381,9 @@ final class Failover {
         refusedForGood = WireForm.refusesEveryAttempt(response);
         throw refusal;
       }
+      if (refusal.reason() == Reason.UNAVAILABLE) {
+        gateways.avoid(gateway);
+      }
       lastRefusal = refusal;
       refusalsSeen.incrementAndGet();
       int doublings =

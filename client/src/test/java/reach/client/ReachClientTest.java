@@ -246,6 +246,16 @@ class ReachClientTest {
   }
 
   @Test
+  void aGatewayThatIsUnavailableIsAvoidedByLaterCalls() {
+    FakeGateway behind = gateway(_ -> new Reply(503, ""));
+    ReachClient client = client(behind, gateway(_ -> SNAPSHOT));
+    for (int call = 0; call < 6; call++) {
+      assertThat(client.snapshot()).isEqualTo(7);
+    }
+    assertThat(behind.requests()).hasSizeLessThan(3);
+  }
+
+  @Test
   void aCallWhoseOnlyConnectionIsSilentIsSentAgainOnANewOne() {
     ReachClient client = client(inTurn(Reply.SILENCE, SNAPSHOT, SNAPSHOT));
     assertThat(client.snapshot()).isEqualTo(7);

@@ -1,5 +1,7 @@
 package reach.node;
 
+import reach.solver.LagWatch;
+import reach.solver.CatchUp;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import reach.base.Clock;
@@ -10,21 +12,17 @@ import reach.names.Dictionary;
 import reach.solver.Solver;
 import reach.stream.Lag;
 
-/// What `status` is told of a gateway: all that `/readyz` goes by, and the lag of its sizes. A
-/// missing group holds up every solver, so lag counts against health and not readiness.
+/// What `status` is told of a gateway: all that `/readyz` goes by, and the lag of its sizes even if
+/// every gateway has it.
 final class GatewayHealth implements OtherRoles {
-  private static final Duration MAX_SOLVER_LAG = Duration.ofSeconds(3);
-
   private final ManifestClient manifest;
   private final Solver solver;
   private final Dictionary dictionary;
   private final BooleanSupplier serves;
-
-  /// Not behind the log, which a full feed keeps seconds ahead of the replicas.
-  private final Lag behindReplicas;
+  private final LagWatch watch;
 
   GatewayHealth(
-      Clock clock,
+      LagWatch watch,
       ManifestClient manifest,
       Solver solver,
       Dictionary dictionary,
@@ -33,16 +31,14 @@ final class GatewayHealth implements OtherRoles {
     this.solver = solver;
     this.dictionary = dictionary;
     this.serves = serves;
-    behindReplicas = new Lag(clock);
+    this.watch = watch;
   }
 
   @Override
   public boolean ready() {
     // The metric is as exact as these calls are frequent.
     var _ = lagSeconds();
-    long applied =
-        manifest.applied().map(Bulletin.Applied::forLive).orElse(manifest.progress().snapshot());
-    return behindReplicas.measure(solver.sizesSnapshot(), applied).compareTo(MAX_SOLVER_LAG) < 0
+    return watch.lag().compareTo(CatchUp.MAX_LAG) < 0
         && serves.getAsBoolean()
         && !solver.sizesAreInDoubt()
         && !diskIsFull()

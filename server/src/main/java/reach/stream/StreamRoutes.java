@@ -34,6 +34,9 @@ public final class StreamRoutes {
   static final int MAX_DIRECT = 8;
   static final Duration REPLICA_DELAY = Duration.ofMillis(100);
 
+  /// In snapshots, of which a full feed makes about 50 a second.
+  private static final int FAR_BEHIND = 200;
+
   private static final int SOLVERS_PER_SERVER = 12;
   private static final int RELAYS_PER_SPARE = 3;
 
@@ -95,7 +98,16 @@ public final class StreamRoutes {
             after,
             newest,
             wanted -> new StepRequest(section, after, wanted).toBytes(),
-            relayed ? Timing.RELAY_HEDGE_DELAY : REPLICA_DELAY));
+            hedgeDelay(relayed, newest.get() - after)));
+  }
+
+  /// Old steps are in no server's cache, and every server that is asked must make them. The last is
+  /// the reader's own node, which has the least time for that.
+  private static Duration hedgeDelay(boolean relayed, long snapshotsBehind) {
+    if (!relayed) {
+      return REPLICA_DELAY;
+    }
+    return snapshotsBehind > FAR_BEHIND ? Timing.MAX_HEDGE_DELAY : Timing.RELAY_HEDGE_DELAY;
   }
 
   private List<Address> servers(Groups section, int turn) {

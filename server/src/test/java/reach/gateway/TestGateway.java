@@ -3,6 +3,7 @@ package reach.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import reach.solver.CatchUp;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -148,6 +149,7 @@ public final class TestGateway implements AutoCloseable, Queries {
   volatile Runnable beforeTokenIsAdded = () -> {};
   volatile Runnable beforeQueue = () -> {};
   volatile Runnable beforeAnswer = () -> {};
+  volatile Supplier<CatchUp.Batches> largeBatches = () -> CatchUp.Batches.TAKE;
   volatile Runnable beforeAppend = () -> {};
   volatile BooleanSupplier lastSenderHasGone = () -> false;
   volatile Runnable beforeTotal = () -> {};
@@ -244,6 +246,7 @@ public final class TestGateway implements AutoCloseable, Queries {
               throw new Refusal(Reason.CONFLICT, "already founded");
             },
             manifest,
+            () -> largeBatches.get(),
             () -> ready.get() ? Optional.empty() : Optional.of("catching up"),
             () -> obstacle,
             Optional::empty,

@@ -94,6 +94,7 @@ public final class Ingest {
   private final SendWindow live;
   private final SendWindow bulk;
   private final AdmissionQueue heldBatches;
+  private final BatchGate gate;
   private final RemovalRoom removals;
   private final Sharding sharding;
   private final ChangeIds loads;
@@ -124,6 +125,7 @@ public final class Ingest {
     this.backend = backend;
     this.cluster = cluster;
     this.heldBatches = heldBatches;
+    gate = new BatchGate(backend.largeBatches());
     live = new SendWindow(backend.manifest(), SendWindow.Traffic.LIVE, Role.GATEWAY);
     bulk = new SendWindow(backend.manifest(), SendWindow.Traffic.BULK, Role.GATEWAY);
     sharding = config.sharding();
@@ -158,9 +160,9 @@ public final class Ingest {
     Sliced sliced;
     try {
       sliced =
-          exchange.parse(
+          gate.read(exchange, () -> exchange.parse(
               expectedBytes,
-              () -> read(exchange, expectedRows, idempotency, rows, day, overlapping));
+              () -> read(exchange, expectedRows, idempotency, rows, day, overlapping)));
     } catch (Refusal refusal) {
       // A body that was not read to its end has no digest to settle by.
       if (rows.get() == UNREAD) {

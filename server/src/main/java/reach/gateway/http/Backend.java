@@ -1,5 +1,6 @@
 package reach.gateway.http;
 
+import reach.solver.CatchUp;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ public record Backend(
     Erasures erasures,
     Founding founding,
     ManifestClient manifest,
+    Supplier<CatchUp.Batches> largeBatches,
     Supplier<Optional<String>> unready,
     Supplier<Optional<String>> obstacle,
     Supplier<Optional<String>> catalogWaits,

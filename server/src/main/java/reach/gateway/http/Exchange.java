@@ -69,6 +69,7 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   private AdmissionQueue.Reservation reservation;
   private Duration timeout = Duration.ofMillis(Limits.TIMEOUT_MS);
   private byte @Nullable [] readEarly;
+  private long heldNanos;
   private boolean reading;
   private volatile boolean answered;
   private Consumer<Supplier<Deadline>> tokenCheck = _ -> {};
@@ -224,6 +225,15 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
     return new Deadline(Clock.SYSTEM, arrivalNanos + timeout.toNanos());
   }
 
+  /// Waits before the body is read. The time does not count towards the limit of an overload.
+  public <T> T hold(Function<Deadline, T> wait) {
+    long startNanos = System.nanoTime();
+    long endNanos = startNanos + Timing.STEP_TIMEOUT.toNanos();
+    T result = wait.apply(new RequestClock(() -> false, cutOff, endNanos, endNanos).deadline());
+    heldNanos += System.nanoTime() - startNanos;
+    return result;
+  }
+
   /// For a step of a request that has no `timeout_ms`. In an overload all its steps and waits share
   /// one limit, from which only the upload is exempt.
   public Deadline deadline() {
@@ -231,7 +241,7 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   }
 
   private Deadline stepDeadline() {
-    long limitNanos = arrivalNanos + lag.totalNanos() + LIMIT_IN_OVERLOAD.toNanos();
+    long limitNanos = arrivalNanos + heldNanos + lag.totalNanos() + LIMIT_IN_OVERLOAD.toNanos();
     long endNanos = System.nanoTime() + Timing.STEP_TIMEOUT.toNanos();
     return new RequestClock(this::metOverload, cutOff, endNanos, limitNanos).deadline();
   }
