@@ -1,16 +1,12 @@
 package reach.node;
 
-import reach.solver.LagWatch;
-import reach.solver.CatchUp;
-import java.time.Duration;
 import java.util.function.BooleanSupplier;
-import reach.base.Clock;
 import reach.control.OtherRoles;
-import reach.manifest.Bulletin;
 import reach.manifest.client.ManifestClient;
 import reach.names.Dictionary;
+import reach.solver.CatchUp;
+import reach.solver.LagWatch;
 import reach.solver.Solver;
-import reach.stream.Lag;
 
 /// What `status` is told of a gateway: all that `/readyz` goes by, and the lag of its sizes even if
 /// every gateway has it.

@@ -47,8 +47,7 @@ public final class CatchUp {
   /// What a gateway has seen.
   ///
   /// @param lag how long the replicas have had a snapshot that its sizes lack
-  record Observation(
-      boolean hearsCatalog, boolean hasSizes, Duration lag, Others others) {}
+  record Observation(boolean hearsCatalog, boolean hasSizes, Duration lag, Others others) {}
 
   private final Clock clock;
   private State state = State.STARTING;
@@ -109,9 +108,7 @@ public final class CatchUp {
     if (leavesWorkToOthers()) {
       return Batches.REFUSE;
     }
-    return state == State.STARTING || (isLevel() && earlyQueries > 0)
-        ? Batches.HOLD
-        : Batches.TAKE;
+    return state == State.STARTING || (isLevel() && earlyQueries > 0) ? Batches.HOLD : Batches.TAKE;
   }
 
   /// Runs a query. If it came during the start, batches wait for its end.

@@ -41,7 +41,8 @@ public final class LagWatch implements Loop.Step {
       others.forget();
     }
     catchUp.update(
-        new CatchUp.Observation(hearsCatalog, hasSizes, lag, mayNeedOthers ? others.state() : CatchUp.Others.UNKNOWN));
+        new CatchUp.Observation(
+            hearsCatalog, hasSizes, lag, mayNeedOthers ? others.state() : CatchUp.Others.UNKNOWN));
     return catchUp.isLevel() ? PERIOD : Timing.RETRY_PERIOD;
   }
 }

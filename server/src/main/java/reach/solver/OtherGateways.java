@@ -1,19 +1,19 @@
 package reach.solver;
 
-import reach.solver.CatchUp.Others;
-import java.util.concurrent.Future;
-import java.util.Comparator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import reach.base.Deadline;
 import reach.cluster.Member;
 import reach.runtime.Timing;
+import reach.solver.CatchUp.Others;
 
 /// Finds out whether the other gateways could take this one's work, by asking a few of them. It
 /// keeps to those that reply, since a cold JVM pays much for each new connection. One thread asks.

@@ -3,7 +3,6 @@ package reach.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import reach.solver.CatchUp;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -92,6 +91,7 @@ import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.sketch.Sharding;
 import reach.sketch.SketchSpec;
+import reach.solver.CatchUp;
 import reach.solver.Gather;
 import reach.solver.PastReader;
 import reach.solver.Queries;

@@ -1,8 +1,8 @@
 package reach.gateway.batch;
 
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Supplier;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -11,8 +11,8 @@ import reach.gateway.http.Exchange;
 import reach.runtime.Timing;
 import reach.solver.CatchUp;
 
-/// Leaves large batches unread while the gateway [catches up][CatchUp]. Those that it has held are
-/// then read a few at a time, since together they would overfill their queue.
+/// Leaves large batches unread while the gateway [catches up][CatchUp]. They are then read a few at
+/// a time until none waits, since together they would overfill their queue.
 final class BatchGate {
   /// For less than this, a refusal would cost about as much as the batch.
   private static final long SMALL_BYTES = 64 << 10;
@@ -21,9 +21,15 @@ final class BatchGate {
   /// all its batches here.
   private static final Duration REFUSAL_DELAY = Duration.ofMillis(500);
 
+  private static final int AT_ONCE = 2 + Runtime.getRuntime().availableProcessors();
+
+  /// One goes on at least this often, so that slow uploads cannot keep every turn.
+  private static final Duration LONGEST_GAP = Duration.ofMillis(500);
+
   private final Supplier<CatchUp.Batches> rule;
-  private final Semaphore turns =
-      new Semaphore(Runtime.getRuntime().availableProcessors() + 1, /* fair= */ true);
+  private final Queue<Object> waiting = new ArrayDeque<>();
+  private int reading;
+  private Deadline nextAnyway = Deadline.after(Duration.ZERO);
 
   BatchGate(Supplier<CatchUp.Batches> rule) {
     this.rule = rule;
@@ -32,34 +38,64 @@ final class BatchGate {
   /// Reads a batch once it may, or refuses it.
   <T> T read(Exchange exchange, Supplier<T> reader) {
     long length = exchange.context().req().getContentLengthLong();
-    if ((length >= 0 && length <= SMALL_BYTES) || rule.get() == CatchUp.Batches.TAKE) {
+    boolean isSmall = length >= 0 && length <= SMALL_BYTES;
+    if (isSmall || (rule.get() == CatchUp.Batches.TAKE && !isBacklogged())) {
       return reader.get();
     }
-    boolean hasTurn = exchange.hold(this::awaitTurn);
+    awaitTurn(exchange.holdDeadline());
     try {
       return reader.get();
     } finally {
-      if (hasTurn) {
-        turns.release();
+      endTurn();
+    }
+  }
+
+  private void awaitTurn(Deadline deadline) {
+    var place = new Object();
+    synchronized (this) {
+      waiting.add(place);
+    }
+    try {
+      Deadline refusal = Deadline.after(REFUSAL_DELAY);
+      while (true) {
+        CatchUp.Batches now = rule.get();
+        if (now == CatchUp.Batches.REFUSE && refusal.passed()) {
+          throw new Refusal(Reason.UNAVAILABLE, "this gateway is catching up; ask another");
+        }
+        if (takeTurn(place, now == CatchUp.Batches.TAKE)) {
+          return;
+        }
+        deadline.check("this gateway to catch up");
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new Refusal(Reason.UNAVAILABLE, "the gateway is stopping");
+    } finally {
+      synchronized (this) {
+        waiting.remove(place);
+        notifyAll();
       }
     }
   }
 
-  /// It goes on without a turn if slow uploads keep them all.
-  private boolean awaitTurn(Deadline deadline) {
-    Deadline refusal = Deadline.after(REFUSAL_DELAY);
-    try {
-      for (CatchUp.Batches now = rule.get(); now != CatchUp.Batches.TAKE; now = rule.get()) {
-        deadline.check("this gateway to start");
-        if (now == CatchUp.Batches.REFUSE && refusal.passed()) {
-          throw new Refusal(Reason.UNAVAILABLE, "this gateway is catching up; ask another");
-        }
-        Thread.sleep(Timing.RETRY_PERIOD);
-      }
-      return turns.tryAcquire(Timing.ATTEMPT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new Refusal(Reason.UNAVAILABLE, "the gateway is stopping");
+  private synchronized boolean isBacklogged() {
+    return !waiting.isEmpty();
+  }
+
+  /// Waits a little if it cannot.
+  @SuppressWarnings("WaitNotInLoop") // Its caller loops.
+  private synchronized boolean takeTurn(Object place, boolean isOpen) throws InterruptedException {
+    if (isOpen && place.equals(waiting.peek()) && (reading < AT_ONCE || nextAnyway.passed())) {
+      reading++;
+      nextAnyway = Deadline.after(LONGEST_GAP);
+      return true;
     }
+    wait(Timing.RETRY_PERIOD.toMillis());
+    return false;
+  }
+
+  private synchronized void endTurn() {
+    reading--;
+    notifyAll();
   }
 }

@@ -160,9 +160,12 @@ public final class Ingest {
     Sliced sliced;
     try {
       sliced =
-          gate.read(exchange, () -> exchange.parse(
-              expectedBytes,
-              () -> read(exchange, expectedRows, idempotency, rows, day, overlapping)));
+          gate.read(
+              exchange,
+              () ->
+                  exchange.parse(
+                      expectedBytes,
+                      () -> read(exchange, expectedRows, idempotency, rows, day, overlapping)));
     } catch (Refusal refusal) {
       // A body that was not read to its end has no digest to settle by.
       if (rows.get() == UNREAD) {

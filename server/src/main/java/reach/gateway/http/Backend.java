@@ -1,6 +1,5 @@
 package reach.gateway.http;
 
-import reach.solver.CatchUp;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -14,6 +13,7 @@ import reach.manifest.BackupPlaces;
 import reach.manifest.ChangeRequest;
 import reach.manifest.client.ManifestClient;
 import reach.names.Dictionary;
+import reach.solver.CatchUp;
 import reach.solver.PastReader;
 import reach.solver.Queries;
 

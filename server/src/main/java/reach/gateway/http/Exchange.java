@@ -69,7 +69,7 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   private AdmissionQueue.Reservation reservation;
   private Duration timeout = Duration.ofMillis(Limits.TIMEOUT_MS);
   private byte @Nullable [] readEarly;
-  private long heldNanos;
+  private volatile long lastReadNanos;
   private boolean reading;
   private volatile boolean answered;
   private Consumer<Supplier<Deadline>> tokenCheck = _ -> {};
@@ -101,6 +101,7 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
       throw queue.overload();
     }
     arrivalNanos = crowded ? Math.min(headersNanos, acceptNanos()) : headersNanos;
+    lastReadNanos = arrivalNanos;
     reservation = queue.reserve(this, 0);
   }
 
@@ -225,23 +226,25 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
     return new Deadline(Clock.SYSTEM, arrivalNanos + timeout.toNanos());
   }
 
-  /// Waits before the body is read. The time does not count towards the limit of an overload.
-  public <T> T hold(Function<Deadline, T> wait) {
-    long startNanos = System.nanoTime();
-    long endNanos = startNanos + Timing.STEP_TIMEOUT.toNanos();
-    T result = wait.apply(new RequestClock(() -> false, cutOff, endNanos, endNanos).deadline());
-    heldNanos += System.nanoTime() - startNanos;
-    return result;
+  /// For a wait before the body is read, which an overload does not shorten.
+  public Deadline holdDeadline() {
+    long endNanos = arrivalNanos + Timing.STEP_TIMEOUT.toNanos();
+    return new RequestClock(() -> false, cutOff, endNanos, endNanos).deadline();
   }
 
   /// For a step of a request that has no `timeout_ms`. In an overload all its steps and waits share
-  /// one limit, from which only the upload is exempt.
+  /// one limit, from which only the upload is exempt. But a body that has been read always gets one
+  /// attempt, or a backlog would have every batch parsed, refused and sent again.
   public Deadline deadline() {
     return withTokenChecked(stepDeadline());
   }
 
   private Deadline stepDeadline() {
-    long limitNanos = arrivalNanos + heldNanos + lag.totalNanos() + LIMIT_IN_OVERLOAD.toNanos();
+    long limitNanos =
+        arrivalNanos
+            + Math.max(
+                lag.totalNanos() + LIMIT_IN_OVERLOAD.toNanos(),
+                lastReadNanos - arrivalNanos + Timing.ATTEMPT_TIMEOUT.toNanos());
     long endNanos = System.nanoTime() + Timing.STEP_TIMEOUT.toNanos();
     return new RequestClock(this::metOverload, cutOff, endNanos, limitNanos).deadline();
   }
@@ -449,6 +452,7 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
             Reason.UNAVAILABLE, "the upload " + fault + " before its end; send it again");
       } finally {
         lag.endTransfer(Math.max(0, count));
+        lastReadNanos = System.nanoTime();
       }
     }
   }
