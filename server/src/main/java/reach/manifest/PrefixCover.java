@@ -102,7 +102,8 @@ public final class PrefixCover {
       prefixes.add(before.stream().reduce(PrefixCover::common).orElseThrow());
     } else {
       headsOnly = true;
-      before.forEach(prefix -> add(prefix, 0, prefix.length));
+      // Not by words, since those are still of the prefixes that were just cleared.
+      before.forEach(prefix -> addByBytes(prefix, 0, prefix.length));
     }
   }
 

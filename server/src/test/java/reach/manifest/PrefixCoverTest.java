@@ -19,6 +19,16 @@ class PrefixCoverTest {
   }
 
   @Test
+  void idsOfEveryLengthStayCoveredWhenTheyGiveWayToTheirProviders() {
+    for (int length = 3; length < 40; length++) {
+      String rest = "x".repeat(length - 2);
+      List<String> others = IntStream.range(0, 8).mapToObj(n -> "b/" + n + rest).toList();
+      var cover = new PrefixCover().addAll(List.of("a/" + rest)).addAll(others);
+      assertThat(cover.toList()).as("%d bytes", length).containsExactly("a/", "b/");
+    }
+  }
+
+  @Test
   void aFewShortPrefixesCoverAnyIds() {
     var random = new Random(1);
     List<String> letters = List.of("a", "b", "/", "é", "è", "😀", "😁", "x".repeat(20));
