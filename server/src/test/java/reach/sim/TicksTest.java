@@ -36,7 +36,9 @@ class TicksTest {
 
           Run between = feed(cluster, Duration.ofMillis(80));
           assertThat(between.polls).isStrictlyBetween(patient.polls, eager.polls);
-          assertThat(between.longestWait).isLessThan(Duration.ofMillis(80 + 50));
+          assertThat(between.longestWait)
+              .isStrictlyBetween(eager.longestWait, patient.longestWait)
+              .isLessThan(Duration.ofMillis(80 + 50));
         });
   }
 
