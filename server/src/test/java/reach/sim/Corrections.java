@@ -8,7 +8,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
+import reach.api.ExpiryRule;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
@@ -17,10 +19,12 @@ import reach.log.Saved;
 import reach.manifest.BlockId;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
+import reach.manifest.Expiry;
 import reach.manifest.IdempotencyKey;
 import reach.manifest.Layout;
 import reach.manifest.LoadContents;
 import reach.manifest.Progress;
+import reach.manifest.Skip;
 
 /// Producers that add a pair and then take it out again, by a removal, a replacement or an erasure.
 /// Every request has a key, and is hedged, retried, and sent again long after its answer.
@@ -41,6 +45,8 @@ final class Corrections implements Invariant {
     private long barredFrom = Long.MAX_VALUE;
 
     private Boolean presentAtTheEnd;
+    private boolean ofRevert;
+    private boolean abandoned;
 
     Request(ChangeRequest.Effect effect) {
       terms = new ChangeRequest(new IdempotencyKey(requests.size(), 0, 0), effect);
@@ -56,6 +62,10 @@ final class Corrections implements Invariant {
   /// By the time of their birth, the snapshot after which spools may begin.
   private final Map<Long, Long> spoolsBegun = new HashMap<>();
 
+  /// From each snapshot on, how many numbers were left out. A fake store's files count the rest.
+  private final TreeMap<Long, Long> skipped = new TreeMap<>(Map.of(0L, 0L));
+
+  int turns;
   int replays;
   int lateBatches;
   long newestErasure;
@@ -68,6 +78,46 @@ final class Corrections implements Invariant {
     for (int producer = 0; producer < PRODUCERS; producer++) {
       cluster.spawn(this::produce);
     }
+  }
+
+  /// Adds a producer who reverts, moves the date and sweeps, and keeps one load open throughout.
+  Corrections withRevertsAndExpiry() {
+    cluster.spawn(
+        () -> {
+          long open = acknowledged(new ChangeRequest.OpenLoad());
+          acknowledged(new ChangeRequest.SetRule(new ExpiryRule("web/", 1)));
+          while (true) {
+            acknowledged(batchOf(open));
+            revert();
+            sweep();
+            turns++;
+            cluster.pass(world.upToMillis(2_000));
+          }
+        });
+    return this;
+  }
+
+  /// The cluster abandons a revert that faults have held up until its snapshots expired.
+  private void revert() {
+    long load = acknowledged(ChangeRequest.OpenLoad.OF_REVERT);
+    var commit = new ChangeRequest.CloseLoad(load, ChangeRequest.Fate.COMMITTED);
+    for (ChangeRequest.Effect step : List.of(batchOf(load), commit)) {
+      var request = new Request(step);
+      request.ofRevert = true;
+      insist(request);
+    }
+  }
+
+  private void sweep() {
+    int today = cluster.raft.truth.expiry().today();
+    cluster.raft.commit(new Command.SetDate(today, Math.max(today, 0) + 1));
+    for (Expiry.Sweep due : cluster.raft.truth.expiry().sweeps()) {
+      acknowledged(new ChangeRequest.Swept(due, Expiry.Sweep.END));
+    }
+  }
+
+  private static ChangeRequest.Stage batchOf(long load) {
+    return new ChangeRequest.Stage(load, LoadContents.of(1, RoaringBitmap.bitmapOf(1)));
   }
 
   private void produce() {
@@ -86,7 +136,7 @@ final class Corrections implements Invariant {
 
   private void replace() {
     long load = acknowledged(new ChangeRequest.OpenLoad());
-    var stage = new ChangeRequest.Stage(load, LoadContents.of(1, RoaringBitmap.bitmapOf(1)));
+    var stage = batchOf(load);
     acknowledged(stage);
     var racing = new Request(stage);
     sendLater(racing, world.upToMillis(100));
@@ -96,9 +146,12 @@ final class Corrections implements Invariant {
   }
 
   private long acknowledged(ChangeRequest.Effect effect) {
-    var request = new Request(effect);
+    return insist(new Request(effect));
+  }
+
+  private long insist(Request request) {
     sendLater(request, world.upToMillis(20));
-    for (send(request); request.snapshot == 0; send(request)) {
+    for (send(request); request.snapshot == 0 && !request.abandoned; send(request)) {
       cluster.pass(world.upToMillis(500));
     }
     sendLater(request, world.upToMillis(LATEST_COPY_MILLIS));
@@ -133,6 +186,10 @@ final class Corrections implements Invariant {
       request.snapshot = saved.snapshot();
       replays += saved.replayed() ? 1 : 0;
     } catch (Refusal refusal) {
+      if (request.ofRevert && request.snapshot == 0 && refusal.detail().contains("abandoned")) {
+        request.abandoned = true;
+        return;
+      }
       boolean late =
           refusal.reason() == Reason.CONFLICT
               && request.terms.effect() instanceof ChangeRequest.Stage
@@ -148,6 +205,11 @@ final class Corrections implements Invariant {
   public void applied(Command command, Progress before, Progress after) {
     if (after.snapshot() > before.snapshot()) {
       committedAtMillis.put(after.snapshot(), after.timeMillis());
+    }
+    long step = after.snapshot() - before.snapshot();
+    if (step >= Skip.SHORTEST) {
+      int made = cluster.raft.truth.page(before.snapshot()).blocks().size();
+      skipped.put(after.snapshot(), skipped.lastEntry().getValue() + step - made);
     }
     if (command instanceof Command.BeginSpool) {
       spoolsBegun.putIfAbsent(after.timeMillis(), after.truncated());
@@ -188,14 +250,16 @@ final class Corrections implements Invariant {
         newestByFolder.merge(file.getParent(), Long.valueOf(range[1]), Math::max);
       }
     }
+    long place = erasure - skipped.floorEntry(erasure).getValue();
     newestByFolder.forEach(
-        (folder, newest) -> check(newest >= erasure, "purged with an old replica", node, folder));
+        (folder, newest) -> check(newest >= place, "purged with an old replica", node, folder));
   }
 
   @Override
   public void answered(long snapshot, BitSet batches) {
     for (Request request : requests) {
       long effects = request.copies.stream().filter(batches::get).count();
+      check(effects == 0 || !request.abandoned, "an abandoned revert went on", request.terms);
       check(effects <= 1, "a key took effect twice", snapshot, request.terms);
       check(
           request.snapshot == 0 || (effects == 1) == (snapshot >= request.snapshot),

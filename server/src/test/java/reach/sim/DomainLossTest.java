@@ -30,10 +30,14 @@ class DomainLossTest {
   private static final Shape FEW_LOGS = new Shape(12, 3, 3, 9, 1, 2, 3);
 
   private static void runSeeds(int level, Consumer<Cluster> script) {
+    runSeeds(level, 10, script);
+  }
+
+  private static void runSeeds(int level, long seeds, Consumer<Cluster> script) {
     FormatLevel.learn(level);
     SimulationTest.runSeeds(
         SITES,
-        Long.getLong("sim.domain.seeds", 10),
+        Long.getLong("sim.domain.seeds", seeds),
         cluster -> {
           cluster.raft.commit(new Command.Found("sites", SketchSpec.DEFAULT, level));
           script.accept(cluster);
@@ -76,6 +80,23 @@ class DomainLossTest {
   @Test
   void randomFaultsBreakNoPromiseWhereNodesShareDomains() {
     runSeeds(FormatLevel.NEWEST, Nemesis::run);
+  }
+
+  @Test
+  void lostDomainsAndSpoolsOnThinLinksBreakNoErasureSweepRevertOrOpenLoad() {
+    runSeeds(
+        FormatLevel.NEWEST,
+        1,
+        cluster -> {
+          cluster.network.bytesBetweenDomains = 200_000;
+          var corrections = new Corrections(cluster).withRevertsAndExpiry();
+          loseASlowSite(cluster);
+          Nemesis.runWithSpools(cluster);
+          long erasure = corrections.newestErasure;
+          int turns = corrections.turns;
+          cluster.await("the purge", () -> corrections.purgedThrough >= erasure);
+          cluster.await("a revert and a sweep", () -> corrections.turns > turns);
+        });
   }
 
   @Test
