@@ -42,9 +42,13 @@ final class Dice {
     return victim(cluster.leader());
   }
 
+  List<String> undrained() {
+    return cluster.others(drained);
+  }
+
   /// A node that this mishap has not hit yet. Where most are shard nodes, a role is drawn first.
   String any() {
-    List<String> spared = new ArrayList<>(cluster.others(drained));
+    List<String> spared = new ArrayList<>(undrained());
     spared.removeAll(victims);
     if (spared.size() > MANY_NODES) {
       spared.retainAll(cluster.withRole(oneOf(ROLES)));

@@ -1,14 +1,20 @@
 package reach.faults;
 
+import java.io.File;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /// The mishaps that change what is on a disk.
 ///
@@ -17,6 +23,13 @@ import org.jspecify.annotations.Nullable;
 final class DiskFaults {
   /// Longer than the 10 s for which a reopening catalog waits for other nodes.
   private static final Duration OLD_DISKS_RUN = Duration.ofSeconds(15);
+
+  /// A replica that is this far behind when its node dies gets spools well before its group moves.
+  private static final Duration STALL = Duration.ofSeconds(12);
+
+  private static final int COPIES = 3;
+  private static final List<String> CATALOG = List.of("data/catalog");
+  private static final List<String> IMAGE = List.of("data", "members");
 
   private final LocalCluster cluster;
   private @Nullable String suspect;
@@ -39,34 +52,62 @@ final class DiskFaults {
 
   void lostSpools(Dice dice) throws Exception {
     clearSuspect(dice);
-    String away = dice.victim(dice.oneOf(cluster.withRole("shard")));
+    String away = dice.victim(dice.oneOf(withSomeGroups()));
     List<String> logs = new ArrayList<>(cluster.withRole("log"));
     logs.remove(away);
     String holder = dice.victim(dice.oneOf(logs));
     Path backup = dice.random().nextBoolean() ? backUp(holder) : null;
+    dice.describe(backup == null ? "empty" : "old");
+    List<Integer> ports = cluster.nodePorts(cluster.others(List.of(away)), false);
+    cluster.network().block(List.of(away), ports, Switchboard.Block.HOLD);
+    Thread.sleep(STALL);
     cluster.kill(away);
-    boolean spooled = awaitSpools(away);
-    dice.describe((backup == null ? "empty" : "old") + (spooled ? "" : ", with no spool"));
+    cluster.network().heal(false);
+    awaitSpools(away);
+    logs.remove(holder);
+    damageSpool(logs, dice);
     replaceDisks(holder);
     if (backup != null) {
       Disks.copy(backup, cluster.data(holder));
     }
   }
 
-  /// There are none if the node's groups move first, or it has all the groups or none.
-  private boolean awaitSpools(String away) throws Exception {
+  /// A spool for every group would save no room, and is not written.
+  private List<String> withSomeGroups() throws Exception {
+    Map<String, Integer> held = new LinkedHashMap<>();
+    for (JsonNode node : cluster.status().required("nodes")) {
+      held.put(node.required("name").asString(), node.required("groups").asInt());
+    }
+    int groups = held.values().stream().mapToInt(count -> count).sum() / COPIES;
+    held.values().removeIf(count -> count == 0 || count == groups);
+    if (held.isEmpty()) {
+      throw new IllegalArgumentException("spools need more --groups, or more --nodes");
+    }
+    return List.copyOf(held.keySet());
+  }
+
+  private void awaitSpools(String away) throws Exception {
     List<String> gateways = new ArrayList<>(cluster.withRole("gateway"));
     gateways.remove(away);
+    String url = cluster.url(gateways.getFirst());
     long deadline = System.nanoTime() + LocalCluster.DEAD_AFTER.multipliedBy(2).toNanos();
-    while (System.nanoTime() - deadline < 0) {
-      Thread.sleep(Nemesis.CALM.dividedBy(4));
-      String warnings =
-          cluster.status(cluster.url(gateways.getFirst())).path("warnings").toString();
-      if (warnings.contains("Spools keep")) {
-        return true;
+    while (!cluster.status(url).path("warnings").toString().contains("Spools keep")) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new Recorder.NoProgress("no spool was written for " + away);
       }
+      Thread.sleep(Nemesis.CALM.dividedBy(4));
     }
-    return false;
+  }
+
+  /// A spool joins seconds of blocks, so it is the largest file in a log.
+  private void damageSpool(List<String> logs, Dice dice) throws Exception {
+    File spool =
+        logs.stream()
+            .flatMap(node -> Stream.of(cluster.data(node).resolve("log").toFile().listFiles()))
+            .max(Comparator.comparingLong(File::length))
+            .orElseThrow();
+    cluster.log("damaging %s, of %d bytes".formatted(spool, spool.length()));
+    Disks.flip(spool.toPath(), dice.random());
   }
 
   void powerLoss(Dice dice, String... nodes) throws Exception {
@@ -154,26 +195,44 @@ final class DiskFaults {
     clearSuspect(dice);
     List<String> voters = leaderFirst(dice);
     List<String> forgetful = voters.subList(1, 3);
-    backUpCatalogs(forgetful);
+    backUpFolders(forgetful, CATALOG);
     cluster.isolate(voters.subList(3, voters.size()));
     dice.hold();
     cluster.kill(forgetful.toArray(String[]::new));
-    swapCatalogs(forgetful);
+    swapFolders(forgetful, CATALOG);
     runWithout(voters.subList(0, 1), dice);
   }
 
   void oldCatalog(Dice dice) throws Exception {
     clearSuspect(dice);
     List<String> voters = leaderFirst(dice);
-    backUpCatalogs(voters);
+    backUpFolders(voters, CATALOG);
     dice.hold();
     boolean everyNode = dice.random().nextBoolean();
     dice.describe(everyNode ? "all killed" : "");
     cluster.kill((everyNode ? cluster.names() : voters).toArray(String[]::new));
-    swapCatalogs(voters);
+    swapFolders(voters, CATALOG);
     cluster.runFor(OLD_DISKS_RUN);
     cluster.kill(voters.toArray(String[]::new));
-    swapCatalogs(voters.subList(voters.size() / 2, voters.size()));
+    swapFolders(voters.subList(voters.size() / 2, voters.size()), CATALOG);
+  }
+
+  void lostWitnesses(Dice dice) throws Exception {
+    clearSuspect(dice);
+    List<String> voters = leaderFirst(dice);
+    List<String> witnesses = new ArrayList<>(cluster.withRole("log"));
+    witnesses.removeAll(voters);
+    witnesses.retainAll(dice.undrained());
+    Collections.shuffle(witnesses, new Random(dice.random().nextLong()));
+    witnesses.removeLast();
+    backUpFolders(voters, IMAGE);
+    dice.hold();
+    cluster.killAll();
+    replaceDisks(witnesses.stream().limit(COPIES - 1).map(dice::victim).toArray(String[]::new));
+    swapFolders(voters, IMAGE);
+    cluster.runFor(OLD_DISKS_RUN);
+    cluster.kill(voters.toArray(String[]::new));
+    swapFolders(voters, IMAGE);
   }
 
   /// The voters, with the followers in random order.
@@ -208,29 +267,31 @@ final class DiskFaults {
     }
   }
 
-  private void backUpCatalogs(List<String> voters) throws Exception {
-    for (String voter : voters) {
-      cluster.pause(voter);
-      Disks.copy(catalog(voter), spareCatalog(voter));
-      cluster.resume(voter);
+  /// @param folders within each node's own
+  private void backUpFolders(List<String> nodes, List<String> folders) throws Exception {
+    for (String node : nodes) {
+      cluster.pause(node);
+      for (String folder : folders) {
+        Disks.copy(cluster.data(node).resolveSibling(folder), spare(node, folder));
+      }
+      cluster.resume(node);
     }
   }
 
-  /// Exchanges each stopped voter's catalog with its spare copy.
-  private void swapCatalogs(List<String> voters) throws Exception {
-    for (String voter : voters) {
-      Disks.copy(catalog(voter), cluster.scratch());
-      Disks.copy(spareCatalog(voter), catalog(voter));
-      Disks.copy(cluster.scratch(), spareCatalog(voter));
+  /// Exchanges each stopped node's folders with their spare copies.
+  private void swapFolders(List<String> nodes, List<String> folders) throws Exception {
+    for (String node : nodes) {
+      for (String folder : folders) {
+        Path live = cluster.data(node).resolveSibling(folder);
+        Disks.copy(live, cluster.scratch());
+        Disks.copy(spare(node, folder), live);
+        Disks.copy(cluster.scratch(), spare(node, folder));
+      }
     }
   }
 
-  private Path catalog(String voter) {
-    return cluster.data(voter).resolve("catalog");
-  }
-
-  private Path spareCatalog(String voter) {
-    return cluster.data(voter).resolveSibling("spare-catalog");
+  private Path spare(String node, String folder) {
+    return cluster.data(node).resolveSibling("spare-" + Path.of(folder).getFileName());
   }
 
   void fullDisk(Dice dice) throws Exception {

@@ -83,9 +83,12 @@ enum Mishap {
   /// This and the next need root, to mount a disk image.
   HUNG_DISK,
   FAILING_DISK,
-  /// A shard node stays dead until spools are written for it. Then a log node gets an empty or old
-  /// disk, and the first returns.
+  /// A shard node falls behind, and stays dead until spools are written for it. Then one log node
+  /// gets an empty or old disk, another's spool is damaged, and the first returns.
   LOST_SPOOLS,
+  /// Every voter runs on an old image for a while, and two of the other log nodes have lost their
+  /// commit marks with their disks.
+  LOST_WITNESSES,
   /// A failure domain's uplink is slow, so that its writes are hedged, and then it is lost with its
   /// disks. A run that names this or the next has the cluster of [DomainFaults#hosts].
   LOSE_SLOW_DOMAIN,

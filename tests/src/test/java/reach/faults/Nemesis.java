@@ -233,6 +233,7 @@ final class Nemesis {
       case THIN_LINK -> grey.thinLink(dice);
       case HUNG_DISK, FAILING_DISK -> grey.badDisk(dice, mishap == Mishap.HUNG_DISK);
       case LOST_SPOOLS -> disks.lostSpools(dice);
+      case LOST_WITNESSES -> disks.lostWitnesses(dice);
       case LOSE_SLOW_DOMAIN -> new DomainFaults(cluster, workload, disks).loseSlowDomain(dice);
       case THIN_DOMAIN_LINKS -> new DomainFaults(cluster, workload, disks).thinLinks(dice);
       case OVERLOAD -> workload.overload(Duration.ofSeconds(10));

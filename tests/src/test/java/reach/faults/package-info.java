@@ -37,7 +37,8 @@
 /// | `leader_cut_from_gateways`, `leader_misses_one`, `shards_apart`, `deputies_cut_off` | Some roles cannot reach each other. The last needs `--nodes 48`. |
 /// | `gateway_partition` | A gateway is cut off from all nodes, and must refuse quickly. |
 /// | `thin_domain_links`, `lose_slow_domain` | A batch of 100,000 pairs crosses 2 Mbit/s between three failure domains, or leaves one at 1 Mbit/s that is then lost with its disks. The run gets nine nodes. |
-/// | `lost_spools` | A shard node stays dead until it has spools, and a log node's disk is then emptied or restored. |
+/// | `lost_spools` | A shard node stays dead until it has spools. One log node then gets an empty or old disk, and a spool is damaged on another. |
+/// | `lost_witnesses` | All voters run on old images for a while, and two other log nodes have lost their disks. |
 /// | `far_behind` | A gateway sleeps through 24 million new pairs. |
 ///
 /// ## Workloads
