@@ -95,7 +95,7 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
     var names = FixedNames.of(IntStream.rangeClosed(0, GROUPS).mapToObj(i -> "s" + i).toList());
     Routes routes = routesOf(gateway);
     servers.add(routes.serveSelf());
-    return new StandingSizes(routes, names, _ -> {}, new SimpleMeterRegistry());
+    return new StandingSizes(routes, names, _ -> {}, NoSavedSizes.NONE, new SimpleMeterRegistry());
   }
 
   Routes routesOf(Member node) {

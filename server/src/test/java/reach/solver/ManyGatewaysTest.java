@@ -144,7 +144,9 @@ class ManyGatewaysTest {
     Routes routes = cluster.routesOf(cluster.gateways().getFirst());
     Consumer<Deadline> never = _ -> Refusals.await(new CompletableFuture<>());
     cluster.sizes.set(
-        0, new StandingSizes(routes, FixedNames.of(List.of()), never, new SimpleMeterRegistry()));
+        0,
+        new StandingSizes(
+            routes, FixedNames.of(List.of()), never, NoSavedSizes.NONE, new SimpleMeterRegistry()));
     cluster.growTo(5_000);
     expectTrueSizesFrom(1);
     assertThat(cluster.sizes.getFirst().has(0)).isFalse();
@@ -167,7 +169,8 @@ class ManyGatewaysTest {
     for (int gateway = 0; gateway < 2; gateway++) {
       Routes routes = cluster.routesOf(cluster.gateways().get(gateway));
       cluster.sizes.set(
-          gateway, new StandingSizes(routes, FixedNames.of(List.of()), reading, meters));
+          gateway,
+          new StandingSizes(routes, FixedNames.of(List.of()), reading, NoSavedSizes.NONE, meters));
       waiting.acquireUninterruptibly();
     }
     assertThat(cluster.counts.get() - before).isGreaterThanOrEqualTo(GROUPS);
@@ -192,7 +195,12 @@ class ManyGatewaysTest {
     Routes routes = cluster.routesOf(cluster.gateways().getLast());
     cluster.sizes.set(
         LAST,
-        new StandingSizes(routes, names, _ -> syncs.incrementAndGet(), new SimpleMeterRegistry()));
+        new StandingSizes(
+            routes,
+            names,
+            _ -> syncs.incrementAndGet(),
+            NoSavedSizes.NONE,
+            new SimpleMeterRegistry()));
     expectTrueSizesFrom(LAST);
     assertThat(syncs.get()).isPositive();
   }

@@ -4,23 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.plan.SizeTable;
 import reach.runtime.Disk;
+import reach.runtime.FixedStamps;
+import reach.runtime.Stamps;
 import reach.runtime.SystemDisk;
-import reach.wire.Checksum;
 
 class SavedSizesTest {
-  private static final int FILE_BYTES = Checksum.seal(packed(1)).length;
+  private static final Stamps STAMPS = new FixedStamps("own");
 
   @TempDir Path dir;
 
   @Test
   void tablesThatOutgrowTheirRoomAreThinnedEvenly() throws IOException {
-    Disk disk = withSpareBytes(32L * 20 * FILE_BYTES);
-    var saved = new SavedSizes(disk, dir);
+    new SavedSizes(new SystemDisk(), dir, STAMPS).save(1, packed(1));
+    Disk disk = withSpareBytes(32 * 20 * Files.size(dir.resolve("1.sizes")));
+    var saved = new SavedSizes(disk, dir, STAMPS);
     for (int snapshot = 1; snapshot <= 200; snapshot++) {
       saved.save(snapshot, packed(snapshot));
     }
@@ -33,7 +38,7 @@ class SavedSizesTest {
 
   @Test
   void nothingIsSavedOnAFullDisk() throws IOException {
-    var saved = new SavedSizes(withSpareBytes(-1), dir);
+    var saved = new SavedSizes(withSpareBytes(-1), dir, STAMPS);
 
     saved.save(1, packed(1));
 
@@ -43,17 +48,36 @@ class SavedSizesTest {
   @Test
   void expiredTablesAndThoseOfAnEarlierProcessAreDeleted() throws IOException {
     Disk disk = new SystemDisk();
-    var saved = new SavedSizes(disk, dir);
+    var saved = new SavedSizes(disk, dir, STAMPS);
     saved.save(1, packed(1));
     saved.save(2, packed(2));
 
     saved.deleteBefore(2);
     assertThat(disk.list(dir)).containsExactly("2.sizes");
 
-    var restarted = new SavedSizes(disk, dir);
+    var restarted = new SavedSizes(disk, dir, STAMPS);
     assertThat(restarted.atOrAfter(1)).isEmpty();
-    restarted.deleteBefore(0);
-    assertThat(disk.list(dir)).isEmpty();
+    assertThat(restarted.earlier().orElseThrow().sizes().snapshot()).isEqualTo(2);
+    restarted.save(3, packed(3));
+    assertThat(disk.list(dir)).containsExactly("3.sizes");
+  }
+
+  @Test
+  void aFileThatIsDamagedCutOrRenamedIsPassedOver() throws IOException {
+    var saved = new SavedSizes(new SystemDisk(), dir, STAMPS);
+    saved.save(1, packed(1));
+    Path file = dir.resolve("1.sizes");
+    byte[] sound = Files.readAllBytes(file);
+    for (int at = 0; at < sound.length; at++) {
+      byte[] flipped = sound.clone();
+      flipped[at] ^= 1;
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(sound, at))) {
+        Files.write(file, damaged);
+        assertThat(saved.earlier()).isEmpty();
+      }
+    }
+    Files.write(dir.resolve("2.sizes"), sound);
+    assertThat(saved.earlier()).isEmpty();
   }
 
   private static byte[] packed(long snapshot) {

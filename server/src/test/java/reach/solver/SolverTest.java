@@ -44,6 +44,7 @@ import reach.manifest.ManifestReader;
 import reach.names.FixedNames;
 import reach.plan.Ask;
 import reach.plan.Names;
+import reach.plan.SizeTable;
 import reach.question.GroupCall;
 import reach.question.GroupTotals;
 import reach.question.Question;
@@ -53,6 +54,7 @@ import reach.question.Step;
 import reach.question.Tally;
 import reach.rpc.LocalNetwork;
 import reach.rpc.Refusals;
+import reach.runtime.FixedStamps;
 import reach.runtime.Hedgers;
 import reach.runtime.Signal;
 import reach.runtime.SystemDisk;
@@ -155,7 +157,7 @@ class SolverTest {
 
   private Solver solverOn(String host, Names names, Consumer<Deadline> syncNames) {
     Routes routes = routesOf(host, new Address(host, 1, host));
-    var saved = new SavedSizes(new SystemDisk(), dir.resolve(host));
+    var saved = new SavedSizes(new SystemDisk(), dir.resolve(host), new FixedStamps("own"));
     return new Solver(routes, names, syncNames, saved, 8, new SimpleMeterRegistry());
   }
 
@@ -284,6 +286,27 @@ class SolverTest {
       assertThat(other.search("", 1).snapshot()).isEqualTo(103);
       assertThat(other.plan(plan(2).when(at(1)).request()).segments()).isEqualTo(first.segments());
       assertThat(summedTo).containsOnly(102L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"own", "another"})
+  void aRestartSumsOnlyTheChangesSinceItsSavedSizesIfThoseAreOfItsCatalog(String catalog)
+      throws IOException {
+    commit();
+    SizeTable atFirst = new SizeTable();
+    routesOf("counter", new Address("counter", 1, "counter"))
+        .gather(1, Deadline.after(Duration.ofMinutes(1)))
+        .addGrowth(0, new Segments.All(), atFirst::add);
+    new SavedSizes(new SystemDisk(), dir.resolve("restarted"), new FixedStamps(catalog))
+        .save(1, new Sizes(1, atFirst).pack());
+    commit();
+    SegmentList expected = solver.search("", 1_000);
+    List<Long> summedAfresh = watchSumsSince(0);
+
+    try (var restarted = solverOn("restarted", NAMES)) {
+      assertThat(restarted.search("", 1_000).segments()).isEqualTo(expected.segments());
+      assertThat(summedAfresh.isEmpty()).isEqualTo(catalog.equals("own"));
     }
   }
 

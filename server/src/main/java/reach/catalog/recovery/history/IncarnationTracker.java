@@ -26,6 +26,7 @@ import reach.rpc.Transport;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.RelayedVoterCall;
+import reach.runtime.Stamps;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
@@ -72,6 +73,7 @@ public final class IncarnationTracker implements AutoCloseable {
   private final CommitMarkStore marks;
   private final RelayedVoterCall voters;
   private final Loop loop;
+  private volatile Stamps stamps = Stamps.NONE;
   private final CompletableFuture<String> followed = new CompletableFuture<>();
 
   /// The newest snapshot in this node's replicas, if at the start that was too new for the next
@@ -122,6 +124,7 @@ public final class IncarnationTracker implements AutoCloseable {
     node.readSuccession();
     node.follows.list().stream().findFirst().ifPresent(node.followed::complete);
     node.startedInAHistory = node.followed.isDone();
+    node.stamps = new MarkStamps(node.marks, node::history);
     node.news.serve();
     host.transport().serve(FOLLOWED, (_, _) -> node.describe());
     host.transport()
@@ -231,6 +234,10 @@ public final class IncarnationTracker implements AutoCloseable {
 
   Transport transport(Consumer<String> guard) {
     return new HistoryTransport(network, this::history, marks, guard);
+  }
+
+  public Stamps stamps() {
+    return stamps;
   }
 
   CommitMarkStore marks() {

@@ -113,6 +113,26 @@ final class CommitMarkTest {
   }
 
   @Test
+  void aStampHoldsOnlyIfTheMarkThatTheNodeStartedWithCoversIt() {
+    Supplier<Optional<String>> history = () -> Optional.of("history");
+    var olderDisk = new MarkStamps(marks(0), history);
+    CommitMarkStore marks = marks(0);
+    marks.see(new LogPosition(3, 10));
+    byte[] stamp = new MarkStamps(marks, history).make();
+
+    assertThat(new MarkStamps(marks(0), history).holds(stamp)).isTrue();
+    assertThat(olderDisk.holds(stamp)).isFalse();
+    assertThat(new MarkStamps(marks(0), () -> Optional.of("another")).holds(stamp)).isFalse();
+    assertThat(new MarkStamps(marks(0), history).holds(new byte[0])).isFalse();
+
+    // This node never saw the stamp's entry, which its catalog's next era has lost.
+    var forked = new CommitMarkStore(host(0), new RecoveryFiles(dir.resolve("forked")));
+    assertThat(forked.follow(NEW_ERA)).isTrue();
+    forked.save();
+    assertThat(new MarkStamps(forked, history).holds(stamp)).isFalse();
+  }
+
+  @Test
   void aVoterWhoseDataFolderHasGoneBackDoubtsItsMarkUntilItFollowsACatalog() throws IOException {
     Host host = host(nodes(1, 0, List.of()));
     var added = new AddedNodes(host);
