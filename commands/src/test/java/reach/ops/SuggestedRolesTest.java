@@ -18,8 +18,8 @@ import reach.ops.blueprint.SuggestedRoles;
 
 class SuggestedRolesTest {
   @ParameterizedTest
-  @CsvSource({"98, 10, 24, 59, 17", "297, 22, 24, 246, 61", "996, 66, 24, 901, 200"})
-  void aLargeClusterGetsTwoDozenGateways(
+  @CsvSource({"98, 10, 24, 59, 17", "297, 22, 24, 246, 61", "996, 66, 62, 863, 200"})
+  void aLargeClusterGetsTwoDozenGatewaysOrASixteenth(
       int hosts, int logs, int gateways, int shards, int groups) {
     List<Member> members = suggest(hosts(hosts, 1), false);
 

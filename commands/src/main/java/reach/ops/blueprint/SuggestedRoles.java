@@ -20,9 +20,13 @@ public final class SuggestedRoles {
   /// Every log node follows the catalog, so that role gets a smaller share of further nodes.
   private static final int FURTHER_NODES_PER_LOG = 16;
 
-  /// So many one-core gateways answer 170 to 290 plans a second. Each further one would follow
-  /// every change too, and leave all with fewer plans to warm up on. See journal/many-groups.md.
-  private static final int MOST_USUAL_GATEWAYS = 24;
+  /// Past so many, gateways grow slowly, as each follows every change and leaves all with fewer
+  /// plans to warm up on. See journal/many-groups.md.
+  private static final int AMPLE_GATEWAYS = 24;
+
+  /// With fewer gateways, they are the limit of a large cluster while its spares idle. See
+  /// journal/a-test-for-every-size.md.
+  private static final int MOST_NODES_PER_GATEWAY = 16;
 
   /// The most nodes that hold both the log and shards, as each follows the catalog.
   private static final int MOST_SHARED_LOGS = 80;
@@ -66,7 +70,8 @@ public final class SuggestedRoles {
   }
 
   private static int usualGateways(int nodes, boolean dense) {
-    int gateways = Math.min(MOST_USUAL_GATEWAYS, Math.min(nodes / 4, (nodes - 11) / 2));
+    int most = Math.max(AMPLE_GATEWAYS, nodes / MOST_NODES_PER_GATEWAY);
+    int gateways = Math.min(most, Math.min(nodes / 4, (nodes - 11) / 2));
     return dense ? Math.ceilDiv(gateways * 3, 5) : gateways;
   }
 
