@@ -15,6 +15,7 @@ HARNESS_PREFIX = "run"
 HARNESS_GATEWAYS = 3
 HARNESS_PLANNERS = 3
 LOAD_ATTEMPTS = 3
+SENDERS_PER_GATEWAY = 4
 STATUS_PERIOD = 3
 STATUS_SECONDS = 20
 MOST_GONE = 0.01
@@ -40,7 +41,8 @@ def await_health(host: Host, seconds: float, occasion: str) -> None:
         if few and not any(node["alive"] for node in lacking()):
             deadline = min(deadline, time.time() + GONE_SECONDS)
     unready = [node["name"] for node in lacking()[:20]]
-    host.note(occasion, healthy=status.get("healthy", False), leader=status.get("leader"), unready=unready)
+    spares = [node["name"] for node in status.get("nodes", []) if node["roles"] == ["SHARD"] and not node["groups"]]
+    host.note(occasion, healthy=status.get("healthy", False), leader=status.get("leader"), unready=unready, spares=spares[:3])
     (host.state / f"{occasion}.log").write_text(json.dumps(status))
 
 
@@ -49,6 +51,7 @@ class Driver:
         self.host = host
         self.options = options
         self.parts: int = options.drivers - 1
+        self.urls: list[str] = CLUSTER["urls"]
         self.stop_file = host.state / "stop"
         self.secrets = ["--token-file", SECRETS / "token", "--ca-file", SECRETS / "ca.pem"]
 
@@ -64,14 +67,17 @@ class Driver:
 
     def benchmark(self) -> None:
         options = self.options
+        senders = options.senders or SENDERS_PER_GATEWAY * len(self.urls)
         self.meet("load")
         for _ in range(LOAD_ATTEMPTS):
-            if self.bench("load", "--phases", "load", "--load-senders", self.share(options.senders)):
+            if self.bench("load", "--phases", "load", "--load-senders", self.share(senders)):
                 break
         self.plan("first", options.planners, 60, 40)
         self.plan("new-targets", options.planners, 5, 25, "--mix", "new-targets")
         self.plan("crowd", options.crowd, 15, 25)
-        self.plan("warm", options.planners, 10, 40)
+        self.plan("warm", options.planners, 10, 30)
+        if options.fewer_gateways:
+            self.plan("fewer-gateways", options.planners, 10, 30, gateways=options.fewer_gateways)
         beside = ["--foreign", HARNESS_PREFIX, "--stop-file", self.stop_file]
         self.plan("faults", options.planners, 0, options.fault_seconds / options.pace, *beside)
 
@@ -81,7 +87,7 @@ class Driver:
         self.execute(
             "harness",
             *[f"{home}/bin/java", "-cp", KIT / "faults/*", "reach.faults.Harness", "record"],
-            *["--url", ",".join(CLUSTER["urls"][:HARNESS_GATEWAYS]), *self.secrets],
+            *["--url", ",".join(self.urls[:HARNESS_GATEWAYS]), *self.secrets],
             *["--planners", HARNESS_PLANNERS, "--think-ms", 500, "--seed", self.options.seed],
             *["--minutes", self.options.fault_seconds / 60, "--stop-file", self.stop_file],
             *["--households", self.options.harness_households, "--history", self.host.state / "history.jsonl"],
@@ -90,20 +96,21 @@ class Driver:
     def share(self, total: int) -> int:
         return (total + self.parts - 1 - self.host.part) // self.parts
 
-    def plan(self, phase: str, planners: int, warm_up: float, seconds: float, *more: object) -> None:
+    def plan(self, phase: str, planners: int, warm_up: float, seconds: float, *more: object, gateways: int | None = None) -> None:
         self.meet(phase)
         pace = self.options.pace
         self.bench(
             phase,
             *["--phases", "plan", "--planners", self.share(planners), "--ingest", self.share(self.options.ingest)],
             *["--warmup", round(pace * warm_up), "--seconds", max(1, round(pace * seconds)), *more],
+            gateways=gateways,
         )
 
-    def bench(self, phase: str, *more: object) -> bool:
+    def bench(self, phase: str, *more: object, gateways: int | None = None) -> bool:
         options = self.options
         return self.execute(
             phase,
-            *[KIT / "reach", "bench", "--url", ",".join(CLUSTER["urls"]), *self.secrets],
+            *[KIT / "reach", "bench", "--url", ",".join(self.urls[:gateways]), *self.secrets],
             *["--shape", options.shape, "--pairs", options.pairs, "--seed", options.seed],
             *["--part", f"{self.host.part}/{self.parts}", "--history", self.host.out / "history", *more],
         )
