@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import reach.api.PlanRequest;
 import reach.bench.exact.ExactGreedy;
 import reach.bench.exact.LivePairs;
@@ -40,6 +43,9 @@ public final class Judge {
 
   /// With no more batches in doubt than this, every subset of them can be tried.
   private static final int MOST_TRIED_IN_TURN = 6;
+
+  /// The most sets of batches that one answer is judged on.
+  private static final int MOST_SETS = 1 << MOST_TRIED_IN_TURN;
 
   /// @param filled the reach of the picks once greedy has added to them up to `k`
   /// @param cost 0 unless the question is priced
@@ -83,21 +89,61 @@ public final class Judge {
     // With none_of, a batch can lower reach, so the two extremes need not enclose the truth.
     boolean enclosed = request.target().noneOf().isEmpty();
     int[] inDoubt = possible.stream().filter(batch -> !certain.get(batch)).toArray();
-    if (!enclosed && inDoubt.length <= MOST_TRIED_IN_TURN) {
-      for (long subset = 1; subset < 1 << inDoubt.length; subset++) {
-        BitSet held = (BitSet) certain.clone();
-        BitSet.valueOf(new long[] {subset}).stream().forEach(place -> held.set(inDoubt[place]));
-        Truth other = truth(exact.at(held), request, picks);
-        Verdict kinder = verdict(exchange, request.k(), other, other, largest, true);
-        if (kinder.broken().isEmpty()) {
-          return kinder;
-        }
+    boolean few = inDoubt.length <= MOST_TRIED_IN_TURN;
+    if (enclosed || !few) {
+      Truth fewestPairs = truth(exact.at(certain, possible), request, picks);
+      Truth mostPairs = truth(exact.at(possible, certain), request, picks);
+      verdict = verdict(exchange, request.k(), fewestPairs, mostPairs, largest, enclosed);
+      if (verdict.broken().isEmpty() || !(few || answer.exact())) {
+        return verdict;
       }
-      return verdict;
     }
-    Truth fewestPairs = truth(exact.at(certain, possible), request, picks);
-    Truth mostPairs = truth(exact.at(possible, certain), request, picks);
-    return verdict(exchange, request.k(), fewestPairs, mostPairs, largest, enclosed);
+    // Greedy's reach is not monotone in the pairs, so a set between the extremes can differ from
+    // both.
+    ToLongFunction<BitSet> miss =
+        held -> Math.abs(exact.at(held).reach(picks, request.target()) - answer.reach());
+    for (BitSet held : few ? subsets(certain, inDoubt) : matching(certain, inDoubt, miss)) {
+      Truth other = truth(exact.at(held), request, picks);
+      Verdict kinder = verdict(exchange, request.k(), other, other, largest, true);
+      if (kinder.broken().isEmpty()) {
+        return kinder;
+      }
+    }
+    return verdict;
+  }
+
+  /// `held` with each choice of one or more batches in doubt.
+  private static List<BitSet> subsets(BitSet held, int[] inDoubt) {
+    List<BitSet> sets = new ArrayList<>(List.of(held));
+    for (int batch : inDoubt) {
+      sets.addAll(sets.stream().map(set -> with(set, batch)).toList());
+    }
+    return sets.subList(1, sets.size());
+  }
+
+  /// Sets on which the picks have just the reach that the answer claims. Until one more batch gives
+  /// such sets, it adds the batch that comes closest.
+  private static List<BitSet> matching(BitSet held, int[] inDoubt, ToLongFunction<BitSet> miss) {
+    List<BitSet> larger =
+        Arrays.stream(inDoubt).filter(b -> !held.get(b)).mapToObj(b -> with(held, b)).toList();
+    long[] misses = larger.parallelStream().mapToLong(miss).toArray();
+    long least = Arrays.stream(misses).min().orElse(Long.MAX_VALUE);
+    List<BitSet> closest =
+        IntStream.range(0, misses.length)
+            .filter(i -> misses[i] == least)
+            .mapToObj(larger::get)
+            .limit(MOST_SETS)
+            .toList();
+    if (least == 0) {
+      return closest;
+    }
+    return least < miss.applyAsLong(held) ? matching(closest.getFirst(), inDoubt, miss) : List.of();
+  }
+
+  private static BitSet with(BitSet held, int batch) {
+    BitSet more = (BitSet) held.clone();
+    more.set(batch);
+    return more;
   }
 
   private Truth truth(ExactGreedy snapshot, PlanRequest request, List<String> picks) {

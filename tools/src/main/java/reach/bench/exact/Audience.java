@@ -11,8 +11,8 @@ import reach.api.Target;
 public final class Audience {
   private final PairIndex loaded;
   private final LivePairs live;
-  private final BitSet batches;
-  private final BitSet removing;
+  private final byte[] batches;
+  private final byte[] removing;
   private final long[] open;
 
   /// @param batches the live batches whose adds the snapshot holds
@@ -20,8 +20,8 @@ public final class Audience {
   Audience(PairIndex loaded, LivePairs live, BitSet batches, BitSet removing, Target target) {
     this.loaded = loaded;
     this.live = live;
-    this.batches = batches;
-    this.removing = removing;
+    this.batches = live.flags(batches);
+    this.removing = live.flags(removing);
     open = new long[Math.ceilDiv(live.households(), Long.SIZE)];
     Arrays.fill(open, -1L);
     target.allOf().forEach(id -> keepOnly(List.of(id)));
@@ -47,14 +47,14 @@ public final class Audience {
     for (int household : loaded.members(segment)) {
       boolean removed = false;
       for (; next < removals.length && LivePairs.household(removals[next]) == household; next++) {
-        removed |= removing.get(LivePairs.batch(removals[next]));
+        removed |= removing[LivePairs.batch(removals[next])] == 1;
       }
       if (!removed) {
         action.accept(household);
       }
     }
     for (long entry : live.entries(segment)) {
-      if (batches.get(LivePairs.batch(entry))) {
+      if (batches[LivePairs.batch(entry)] == 1) {
         action.accept(LivePairs.household(entry));
       }
     }
@@ -81,16 +81,17 @@ public final class Audience {
         - countOpen(live.removals(segment), removing);
   }
 
-  /// The distinct open households among the entries of these batches.
-  private int countOpen(long[] entries, BitSet among) {
+  /// The distinct open households among the entries of these batches. It has no branch, since a
+  /// wrong guess would keep the reads of `open` from overlapping.
+  private int countOpen(long[] entries, byte[] among) {
     int count = 0;
     int last = -1;
     for (long entry : entries) {
       int household = LivePairs.household(entry);
-      if (household != last && among.get(LivePairs.batch(entry))) {
-        count += openBit(household);
-        last = household;
-      }
+      int held = among[LivePairs.batch(entry)];
+      int change = (last ^ household) & -held;
+      count += openBit(household) & ((change | -change) >>> 31);
+      last ^= change;
     }
     return count;
   }
@@ -118,16 +119,36 @@ public final class Audience {
     return members.equals(IntArrayList.wrap(all)) ? all : members.toIntArray();
   }
 
-  public void cover(int segment) {
-    forEachMember(segment, household -> open[household >>> 6] &= ~(1L << household));
+  /// Covers the segment, and returns how many open households it held.
+  public int cover(int segment) {
+    long[] removals = live.removals(segment);
+    int next = 0;
+    int gain = 0;
+    for (int household : loaded.members(segment)) {
+      int removed = 0;
+      for (; next < removals.length && LivePairs.household(removals[next]) == household; next++) {
+        removed |= removing[LivePairs.batch(removals[next])];
+      }
+      gain += close(household, 1 - removed);
+    }
+    for (long entry : live.entries(segment)) {
+      gain += close(LivePairs.household(entry), batches[LivePairs.batch(entry)]);
+    }
+    return gain;
+  }
+
+  /// Covers the household if `held` is 1, and returns 1 if that changed it.
+  private int close(int household, int held) {
+    int closed = openBit(household) & held;
+    open[household >>> 6] ^= (long) closed << household;
+    return closed;
   }
 
   /// Covers the segments, and returns how many open households they held.
   public long coverAll(int[] segments) {
     long reach = 0;
     for (int segment : segments) {
-      reach += gain(segment);
-      cover(segment);
+      reach += cover(segment);
     }
     return reach;
   }

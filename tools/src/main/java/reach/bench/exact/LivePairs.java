@@ -4,6 +4,7 @@ import static reach.base.Checks.require;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import reach.generate.ChangeSink;
 import reach.generate.LiveFeed;
@@ -15,6 +16,7 @@ public final class LivePairs {
   private static final int CHUNK_ROWS = 1 << (32 - Buckets.SEGMENT_BITS);
 
   private final int households;
+  private final int batches;
 
   /// For each segment, `household << 32 | batch`, ascending, less the pairs that were loaded.
   private final long[][] entries;
@@ -24,11 +26,12 @@ public final class LivePairs {
 
   /// No live pairs.
   public LivePairs(PairIndex loaded) {
-    this(loaded, loaded.source().households());
+    this(loaded, loaded.source().households(), 0);
   }
 
-  private LivePairs(PairIndex loaded, int households) {
+  private LivePairs(PairIndex loaded, int households, int batches) {
     this.households = households;
+    this.batches = batches;
     entries = new long[loaded.source().segments()][];
     Arrays.fill(entries, NO_PAIRS);
     removals = entries.clone();
@@ -36,7 +39,7 @@ public final class LivePairs {
 
   /// Makes the feed's first `batches` batches again, on every core.
   public LivePairs(PairIndex loaded, LiveFeed feed, int batches) {
-    this(loaded, feed.householdsAfter(batches));
+    this(loaded, feed.householdsAfter(batches), batches);
     require(feed.rows() <= CHUNK_ROWS, "a batch may have at most " + CHUNK_ROWS + " rows");
     int perChunk = CHUNK_ROWS / feed.rows();
     Buckets[] chunks = new Buckets[Math.ceilDiv(batches, perChunk)];
@@ -45,9 +48,10 @@ public final class LivePairs {
         .parallel()
         .forEach(
             chunk -> {
-              IntArrayList segments = new IntArrayList();
-              IntArrayList rows = new IntArrayList();
-              householdOfRow[chunk] = new IntArrayList();
+              int most = Math.min(perChunk, batches) * feed.rows();
+              IntArrayList segments = new IntArrayList(most);
+              IntArrayList rows = new IntArrayList(most);
+              householdOfRow[chunk] = new IntArrayList(most);
               for (int batch = chunk * perChunk;
                   batch < Math.min(batches, (chunk + 1) * perChunk);
                   batch++) {
@@ -128,6 +132,13 @@ public final class LivePairs {
 
   int households() {
     return households;
+  }
+
+  /// For each batch, 1 if it is among these, and else 0.
+  byte[] flags(BitSet among) {
+    byte[] flags = new byte[batches];
+    among.get(0, batches).stream().forEach(batch -> flags[batch] = 1);
+    return flags;
   }
 
   long[] entries(int segment) {

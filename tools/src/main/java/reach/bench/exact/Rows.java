@@ -3,31 +3,52 @@ package reach.bench.exact;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import reach.generate.PairSource;
+import reach.generate.market.PairSink;
 
 /// Each household's segments: the loaded ones, which are made again, and those of every live batch.
 /// When few households are open, their rows bound all gains for less than a pass over all pairs.
 final class Rows {
   private static final int SAMPLED = 100;
 
+  /// The live rows are kept in this many ranges of households, which are made at the same time.
+  private static final int RANGES = 16;
+
+  /// Household `first + i` has the segments from `starts[i]` to `starts[i + 1]`.
+  private record Range(int[] starts, int[] segments) {}
+
   private final PairSource source;
-  private final int[] liveStarts;
-  private final int[] liveSegments;
+  private final int rangeSize;
+  private final Range[] ranges = new Range[RANGES];
 
   Rows(PairSource source, LivePairs live) {
     this.source = source;
-    liveStarts = new int[live.households() + 1];
-    for (int segment = 0; segment < source.segments(); segment++) {
-      for (long entry : live.entries(segment)) {
-        liveStarts[LivePairs.household(entry)]++;
-      }
-    }
+    rangeSize = Math.ceilDiv(live.households(), RANGES);
+    int[] grown =
+        IntStream.range(0, source.segments()).filter(s -> live.entries(s).length > 0).toArray();
+    Arrays.parallelSetAll(ranges, range -> transpose(live, grown, range * rangeSize));
+  }
+
+  private Range transpose(LivePairs live, int[] grown, int first) {
+    int[] starts = new int[rangeSize + 1];
+    forEachInRange(live, grown, first, (_, offset) -> starts[offset]++);
     // Each household's count becomes its end, and filling from the back leaves its start.
-    Arrays.parallelPrefix(liveStarts, Math::addExact);
-    liveSegments = new int[liveStarts[live.households()]];
-    for (int segment = 0; segment < source.segments(); segment++) {
-      for (long entry : live.entries(segment)) {
-        liveSegments[--liveStarts[LivePairs.household(entry)]] = segment;
+    Arrays.parallelPrefix(starts, Math::addExact);
+    int[] segments = new int[starts[rangeSize]];
+    forEachInRange(live, grown, first, (segment, offset) -> segments[--starts[offset]] = segment);
+    return new Range(starts, segments);
+  }
+
+  private void forEachInRange(LivePairs live, int[] grown, int first, PairSink sink) {
+    for (int segment : grown) {
+      long[] entries = live.entries(segment);
+      // No batch has the number that this key gives it, so it is not found.
+      int next = -1 - Arrays.binarySearch(entries, ((long) first << 32) - 1);
+      for (;
+          next < entries.length && LivePairs.household(entries[next]) - first < rangeSize;
+          next++) {
+        sink.add(segment, LivePairs.household(entries[next]) - first);
       }
     }
   }
@@ -56,8 +77,10 @@ final class Rows {
     if (household < source.households()) {
       source.segmentsOf(household, row);
     }
-    int start = liveStarts[household];
-    row.addElements(row.size(), liveSegments, start, liveStarts[household + 1] - start);
+    Range range = ranges[household / rangeSize];
+    int offset = household % rangeSize;
+    int start = range.starts[offset];
+    row.addElements(row.size(), range.segments, start, range.starts[offset + 1] - start);
     return row;
   }
 }

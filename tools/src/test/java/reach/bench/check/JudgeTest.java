@@ -42,9 +42,15 @@ class JudgeTest {
     IntStream.range(0, chunks.count()).forEach(chunk -> chunks.write(chunk, sink));
     IntStream.range(0, 4)
         .forEach(batch -> data.feed(Order.SCATTERED, BATCH_ROWS).batch(batch, sink));
-    List<Batch> batches = IntStream.range(0, 8).mapToObj(n -> new Batch(n, 1, 9, 0, 0)).toList();
+    judge = judge(0, 8);
+  }
+
+  /// The first batches are certain to be in the snapshot, and the rest are in doubt.
+  private static Judge judge(int certain, int all) {
+    List<Batch> batches =
+        IntStream.range(0, all).mapToObj(n -> new Batch(n, 1, n < certain ? 2 : 9, 0, 0)).toList();
     var run = new Run(RECIPE, BATCH_ROWS, true, 0, 9, 0, 0, batches, List.of(), List.of(), null);
-    judge = new Judge(new History(List.of(run)));
+    return new Judge(new History(List.of(run)));
   }
 
   @Test
@@ -64,11 +70,29 @@ class JudgeTest {
   }
 
   @Test
+  void exactGreedyOnOneOfManyBatchesInDoubtKeepsAFloorOfOne() {
+    Judge mostlyCertain = judge(3, 12);
+    for (int number = 0; number < 40; number++) {
+      Question question = new Workload(data).question(number);
+      List<Pick> picks = model.plan(question.request());
+      assertThat(broken(mostlyCertain, question, picks, 1, true)).isEmpty();
+    }
+  }
+
+  @Test
+  void noBatchInDoubtExcusesAFloorOfOneForWorsePicks() {
+    Question question = longPlan();
+    List<Pick> picks = model.plan(question.request());
+    assertThat(broken(judge(3, 12), question, picks.subList(0, picks.size() / 2), 1, false))
+        .anyMatch(promise -> promise.contains("quality_floor is 1.0"));
+  }
+
+  @Test
   void claimsAboveThePicksQualityAreBrokenPromises() {
     Question question = longPlan();
     List<Pick> picks = model.plan(question.request());
-    assertThat(broken(question, picks, 0.9, true)).isEmpty();
-    assertThat(broken(question, picks.subList(0, 3), 0.9, true))
+    assertThat(broken(judge, question, picks, 0.9, true)).isEmpty();
+    assertThat(broken(judge, question, picks.subList(0, 3), 0.9, true))
         .anyMatch(promise -> promise.contains("quality_floor is 0.9"))
         .anyMatch(promise -> promise.contains("called proved"));
   }
@@ -82,10 +106,11 @@ class JudgeTest {
   }
 
   private List<String> broken(Question question, List<Pick> picks) {
-    return broken(question, picks, 0, false);
+    return broken(judge, question, picks, 0, false);
   }
 
-  private List<String> broken(Question question, List<Pick> picks, double floor, boolean proved) {
+  private List<String> broken(
+      Judge judge, Question question, List<Pick> picks, double floor, boolean proved) {
     long reach = picks.stream().mapToLong(Pick::gain).sum();
     var effort = new PlanAnswer.Effort(1, 1, 0, 0, 0, 0);
     var plan =
