@@ -16,6 +16,7 @@ final class Rows {
   private static final int RANGES = 16;
 
   /// Household `first + i` has the segments from `starts[i]` to `starts[i + 1]`.
+  @SuppressWarnings("ArrayRecordComponent")
   private record Range(int[] starts, int[] segments) {}
 
   private final PairSource source;
