@@ -38,6 +38,7 @@ import reach.base.Refusal;
 /// it again. One that stays silent is joined by another, and the first answer wins. If all stay
 /// silent, the connections may be dead, so one is asked again on a new connection.
 ///
+/// No call is copied to a gateway whose [crowd][Crowds] waits as long, unless its own has stalled.
 /// A large call is not copied to a gateway that is backed up with [Uploads], and rests longer after
 /// each refusal. See journal/bugs/copies-of-a-backlog-starve-gateways.md.
 final class Failover {
@@ -54,6 +55,7 @@ final class Failover {
   private final Supplier<HttpClient> connect;
   private final Pulses pulses = new Pulses();
   private final Uploads uploads = new Uploads();
+  private final Crowds crowds = new Crowds();
   private volatile HttpClient http;
   private final Gateways gateways;
   private final String token;
@@ -263,7 +265,7 @@ final class Failover {
         unanswered |= !running.isEmpty();
         for (Attempt attempt : running) {
           attempt.response().cancel(true);
-          release(attempt.gateway());
+          release(attempt);
         }
         freshClients.forEach(Failover::closeSoon);
       }
@@ -295,9 +297,19 @@ final class Failover {
           || !uploads.isBackedUp(gateway, running.get(running.size() - 1).startNanos());
     }
 
+    private boolean waitsAsLong(URI gateway) {
+      long startNanos = running.get(0).startNanos();
+      return crowds.waitsAsLong(gateway, call.endpoint(), startNanos, deadline.clock().nanos());
+    }
+
     private void startNext() {
       resting.values().removeIf(Deadline::passed);
-      take(gateway -> !isAsked(gateway) && !resting.containsKey(gateway) && isWorthAsking(gateway))
+      boolean anyWillDo = running.isEmpty() || isStalled();
+      take(gateway ->
+              !isAsked(gateway)
+                  && !resting.containsKey(gateway)
+                  && isWorthAsking(gateway)
+                  && (anyWillDo || !waitsAsLong(gateway)))
           .ifPresent(gateway -> start(gateway, null));
     }
 
@@ -321,6 +333,7 @@ final class Failover {
               .sendAsync(call.to(gateway, token), BodyHandlers.ofByteArray());
       var attempt = new Attempt(gateway, response, start, fresh);
       running.add(attempt);
+      crowds.began(gateway, call.endpoint(), start);
       if (call.isLarge()) {
         uploads.began(gateway);
       }
@@ -332,7 +345,9 @@ final class Failover {
       reconnect = Deadline.after(quiet.multipliedBy(1L << Math.min(freshClients.size(), 10)));
     }
 
-    private void release(URI gateway) {
+    private void release(Attempt attempt) {
+      URI gateway = attempt.gateway();
+      crowds.ended(gateway, call.endpoint(), attempt.startNanos());
       gateways.release(gateway);
       if (call.isLarge()) {
         uploads.ended(gateway);
@@ -347,7 +362,7 @@ final class Failover {
     private @Nullable Answer settle(Attempt attempt) {
       URI gateway = attempt.gateway();
       running.remove(attempt);
-      release(gateway);
+      release(attempt);
       askAnother = Deadline.after(Duration.ZERO);
       HttpResponse<byte[]> response;
       try {

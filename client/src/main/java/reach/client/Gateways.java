@@ -26,7 +26,7 @@ final class Gateways {
   static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
 
   /// Patience in usual waits. A cluster that is slow for everyone must not be asked twice as much.
-  private static final int PATIENCE_FACTOR = 3;
+  static final int PATIENCE_FACTOR = 3;
 
   private static final int WAITS_AVERAGED = 8;
 
