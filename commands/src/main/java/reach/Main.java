@@ -42,6 +42,7 @@ import reach.ops.InitCommand;
 import reach.ops.NodeCommand;
 import reach.ops.PrepareCommand;
 import reach.ops.PruneCommand;
+import reach.ops.RegroupCommand;
 import reach.ops.RestoreCommand;
 import reach.ops.RolloutCommand;
 import reach.ops.StatusCommand;
@@ -82,6 +83,7 @@ import reach.ops.VoterCommand;
       UndrainCommand.class,
       ForgetCommand.class,
       VoterCommand.class,
+      RegroupCommand.class,
       UpgradeCommand.class,
       ConfigureCommand.class,
       PrepareCommand.class,

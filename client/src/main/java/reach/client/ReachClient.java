@@ -496,6 +496,17 @@ public final class ReachClient implements AutoCloseable {
     post("/v1/voters", new TreeMap<>(Map.of("add", successor, "remove", old)), Latest.class);
   }
 
+  /// Begins to change the number of shard groups, unless that is under way or done. `GET
+  /// /v1/status` tells how far it has come.
+  public void regroup(int groups) {
+    post("/v1/regrouping", Map.of("groups", groups), Latest.class);
+  }
+
+  /// Undoes the latest regrouping. Refuses as `CONFLICT` if that has ended.
+  public void cancelRegrouping() {
+    delete("/v1/regrouping");
+  }
+
   /// Drops a drained node that has no vote from the cluster, for good.
   public void forget(String node) {
     delete("/v1/nodes/" + encode(node));

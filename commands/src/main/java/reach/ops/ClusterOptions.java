@@ -95,7 +95,10 @@ final class ClusterOptions {
   /// Refuses an option that an existing cluster would have to ignore.
   void checkUnchanged(Blueprint existing) {
     unchanged("--shards", shards, existing.sharding().shards());
-    unchanged("--groups", groups, existing.sharding().groups());
+    require(
+        groups == null || groups == existing.sharding().groups(),
+        "this cluster was made with --groups %d; leave the option out. `reach regroup` changes the groups"
+            .formatted(existing.sharding().groups()));
     unchanged("--pin-seconds", pinSeconds, existing.pinSeconds());
     unchanged("--dead-seconds", deadSeconds, existing.deadSeconds());
     unchanged("--java-option", javaOptions.isEmpty() ? null : javaOptions, existing.javaOptions());

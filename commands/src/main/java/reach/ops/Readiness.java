@@ -1,5 +1,6 @@
 package reach.ops;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -49,11 +50,13 @@ final class Readiness {
   private final Map<Member, Long> pids;
   private final Map<Member, Deadline> stuck = new HashMap<>();
   private final Set<Member> missedOnce = new HashSet<>();
+  private int groups;
 
   Readiness(ClusterFolder folder, Blueprint blueprint, Map<Member, Long> pids) {
     this.folder = folder;
     this.blueprint = blueprint;
     this.pids = pids;
+    groups = blueprint.sharding().groups();
   }
 
   /// @param found whether to send `init` first. Only a folder that was just made is surely new.
@@ -194,9 +197,15 @@ final class Readiness {
     }
   }
 
-  private static Optional<String> missingCopies(ReachClient client) {
+  /// As of the last status, since the cluster may have been regrouped.
+  int groups() {
+    return groups;
+  }
+
+  private Optional<String> missingCopies(ReachClient client) {
     try {
       ClusterStatus status = StatusCommand.fetch(client);
+      groups = requireNonNullElse(status.groups(), groups);
       return status.healthy() ? Optional.empty() : Optional.of(StatusText.troubles(status));
     } catch (Refusal refusal) {
       if (!refusal.reason().retryable()) {

@@ -38,6 +38,9 @@ final class StatusText {
                 megabytes(status.logBytes()),
                 status.truncated(),
                 status.leader()));
+    if (status.regrouping() != null) {
+      lines.add(status.regrouping().detail());
+    }
     lines.addAll(status.warnings());
     if (status.unservable() != null) {
       lines.add("New batches are refused, because " + status.unservable());

@@ -75,15 +75,16 @@ public final class UpCommand implements Callable<Integer> {
       blueprint = isNew ? founded() : grown(folder);
       pids = LocalCluster.start(folder, blueprint);
     }
-    new Readiness(folder, blueprint, pids)
-        .await(/* found= */ isNew, Duration.ofSeconds(waitSeconds), spec.commandLine().getErr());
+    var readiness = new Readiness(folder, blueprint, pids);
+    readiness.await(
+        /* found= */ isNew, Duration.ofSeconds(waitSeconds), spec.commandLine().getErr());
     spec.commandLine()
         .getOut()
         .printf(
             "Ready: %d nodes, %d shards in %d groups.%nAddress: %s%nToken:   %s%n",
             pids.size(),
             blueprint.sharding().shards(),
-            blueprint.sharding().groups(),
+            readiness.groups(),
             blueprint.urls().getFirst(),
             folder.dir().resolve("token"));
     return 0;

@@ -39,6 +39,16 @@ public final class PairBatch {
     append(household, ~segment);
   }
 
+  /// Takes a record's rows, whatever its load and day.
+  void addAll(Change.Pairs pairs) {
+    positions.addElements(positions.size(), pairs.households().positions());
+    placements.addElements(placements.size(), pairs.households().placements());
+    for (int i = 0; i < pairs.households().size(); i++) {
+      starts.add(entries.size() + pairs.starts()[i]);
+    }
+    entries.addElements(entries.size(), pairs.entries());
+  }
+
   private void append(Household household, int entry) {
     int last = positions.size() - 1;
     if (last < 0

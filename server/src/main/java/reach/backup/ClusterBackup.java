@@ -14,7 +14,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -32,14 +31,17 @@ import reach.archive.SavedNames;
 import reach.archive.Succession;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.GroupSet;
 import reach.cluster.Member;
 import reach.io.s3.S3Access;
 import reach.manifest.BackupPlaces;
 import reach.manifest.Command;
+import reach.manifest.GroupSets;
 import reach.manifest.ManifestReader;
 import reach.manifest.Restore;
 import reach.runtime.Parallel;
 import reach.runtime.Timing;
+import reach.sketch.Sharding;
 import reach.wire.FormatLevel;
 
 /// Saves one snapshot: every group's files from one of its replicas, then the names, then the list.
@@ -71,7 +73,7 @@ final class ClusterBackup {
   private final Optional<KnownMounts.Notes> folderNotes;
   private final Archive archive;
   private final Job job;
-  private final int groups;
+
   private final BackupGeneration generation;
   private final RoaringBitmap used = new RoaringBitmap();
   private final Map<Integer, BackupPlaces.Prefix> erased = new ConcurrentHashMap<>();
@@ -86,7 +88,7 @@ final class ClusterBackup {
     location = order.location();
     takeOver = order.insist();
     newPlace = order.newPlace();
-    groups = node.host().config().sharding().groups();
+
     var _ = checkMount();
     generation = BackupGeneration.join(archive);
     // From here on, the generation goes away with the mount.
@@ -150,7 +152,8 @@ final class ClusterBackup {
     // Names are committed before the blocks that use them, so this brings all that are needed.
     node.syncNames(job);
     Optional<Backup> previous = start.previous();
-    List<Backup.Group> saved = blamingPrunes(() -> saveGroups(snapshot, previous));
+    GroupSet set = sets().at(snapshot);
+    List<Backup.Group> saved = blamingPrunes(() -> saveGroups(set, snapshot, previous));
     job.report("saving the segments' names");
     var writer =
         new ChunkWriter(archive, generation, previous.map(Backup::pages).orElse(List.of()));
@@ -194,7 +197,7 @@ final class ClusterBackup {
         .map(before -> before.after(replaced, list.digest()))
         .ifPresent(after -> ask(new Command.NoteBackupFolders(after.noted(), after.forgotten())));
     readBackOwn(List.of(), list);
-    List<String> warnings = level >= FormatLevel.THIRD ? adoptPlace(list, places) : List.of();
+    List<String> warnings = level >= FormatLevel.THIRD ? adoptPlace(list, set, places) : List.of();
     LOG.info("Backed up {} to {}", list.id(), location.place());
     return new Result(
         snapshot,
@@ -208,10 +211,10 @@ final class ClusterBackup {
   /// Has later erasures written to the place, beginning with those that came during the backup.
   ///
   /// @param before how the places stood before its snapshot
-  private List<String> adoptPlace(ListName list, BackupPlaces before) {
+  private List<String> adoptPlace(ListName list, GroupSet set, BackupPlaces before) {
     S3Access s3 = location.namesFolder() ? null : location.s3();
     List<BackupPlaces.Prefix> prefixes =
-        IntStream.range(0, groups)
+        set.groups()
             .mapToObj(group -> erased.getOrDefault(group, BackupPlaces.Prefix.EMPTY))
             .toList();
     var place =
@@ -256,20 +259,21 @@ final class ClusterBackup {
     }
   }
 
-  private List<Backup.Group> saveGroups(long snapshot, Optional<Backup> previous) {
+  private List<Backup.Group> saveGroups(GroupSet set, long snapshot, Optional<Backup> previous) {
     Optional<List<Backup.Group>> earlier =
-        previous.map(Backup::groups).filter(list -> list.size() == groups);
-    reportGroups(0);
+        previous.map(Backup::groups).filter(list -> list.size() == set.size());
+    reportGroups(0, set);
     return Parallel.map(
-        IntStream.range(0, groups).boxed().toList(),
+        set.groups().boxed().toList(),
         group ->
             save(
+                set,
                 new ReplicaBackup.Request(
                     location,
                     generation,
                     group,
                     snapshot,
-                    earlier.map(list -> list.get(group)).orElse(null))),
+                    earlier.map(list -> list.get(Sharding.indexOf(group))).orElse(null))),
         () -> failed = true);
   }
 
@@ -306,7 +310,7 @@ final class ClusterBackup {
     return node.manifest().layout().view().clusterName(node.history().get().orElseThrow());
   }
 
-  private Backup.Group save(ReplicaBackup.Request request) {
+  private Backup.Group save(GroupSet set, ReplicaBackup.Request request) {
     ReplicaBackup.Result result = send(request);
     Backup.Group saved = result.group();
     readBack(
@@ -321,13 +325,16 @@ final class ClusterBackup {
       used.or(segments);
     }
     sentBytes.addAndGet(result.sentBytes());
-    reportGroups(savedGroups.incrementAndGet());
+    reportGroups(savedGroups.incrementAndGet(), set);
     return saved;
   }
 
   private ReplicaBackup.Result send(ReplicaBackup.Request request) {
     var refusal = new Refusal(Reason.UNAVAILABLE, "no node holds them");
     for (int round = 0; round < ROUNDS && !failed; round++) {
+      if (sets().isRetired(request.group())) {
+        throw new Refusal(Reason.SNAPSHOT_EXPIRED, "the cluster was regrouped during the backup");
+      }
       for (Member replica : replicas(request)) {
         job.check();
         try {
@@ -344,10 +351,14 @@ final class ClusterBackup {
       }
       node.host().scheduler().pause(Timing.CHECK_PERIOD);
     }
-    String shards = node.host().config().sharding().describe(request.group());
+    String shards = sets().describe(request.group());
     throw new Refusal(
         refusal.reason(),
         "no replica of %s could be saved: %s".formatted(shards, refusal.detail()));
+  }
+
+  private GroupSets sets() {
+    return node.manifest().layout().sets();
   }
 
   private void check() {
@@ -368,7 +379,7 @@ final class ClusterBackup {
     return replicas;
   }
 
-  private void reportGroups(int saved) {
-    job.report("%d of %d shard groups are saved".formatted(saved, groups));
+  private void reportGroups(int saved, GroupSet set) {
+    job.report("%d of %d shard groups are saved".formatted(saved, set.size()));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,7 @@ import reach.archive.Location;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.GroupSet;
 import reach.manifest.BackupPlaces;
 import reach.manifest.BackupPlaces.Place;
 import reach.manifest.BackupPlaces.Prefix;
@@ -196,7 +198,12 @@ public final class ErasureSaver implements Loop.Step {
   private List<Prefix> copy(Place place, Archive archive, long snapshot) {
     DigestSettings digests = manifest.digests(host.scheduler().after(Timing.ATTEMPT_TIMEOUT));
     var log = new ErasureLog(archive);
-    List<Prefix> known = new ArrayList<>(place.saved().groups());
+    GroupSet set = manifest.layout().sets().at(snapshot);
+    // After a regrouping the lists are others, and are written again from their starts.
+    List<Prefix> saved = place.saved().groups();
+    List<Prefix> known =
+        new ArrayList<>(
+            saved.size() == set.size() ? saved : Collections.nCopies(set.size(), Prefix.EMPTY));
     List<Household> unwritten = new ArrayList<>();
     var left = new TreeSet<>(IntStream.range(0, known.size()).boxed().toList());
     while (!left.isEmpty()) {
@@ -207,8 +214,8 @@ public final class ErasureSaver implements Loop.Step {
               group ->
                   ErasedPages.ask(
                       host,
-                      manifest.replicas(group),
-                      new ErasedPages.Request(group, snapshot, known.get(group))),
+                      manifest.replicas(set.first() + group),
+                      new ErasedPages.Request(set.first() + group, snapshot, known.get(group))),
               () -> {});
       for (int at = 0; at < groups.size(); at++) {
         ErasedPages.Page page = pages.get(at);

@@ -44,7 +44,11 @@ final class Backpressure {
     Set<ReplicaId> nowAbsent = new HashSet<>();
     long slowest = observation.progress().snapshot();
     for (int group : observation.groups().toArray()) {
-      OptionalLong middle = observation.middleApplied(group);
+      // The groups that are being built come last, and must catch up with all the others.
+      OptionalLong middle =
+          observation.isBeingBuilt(group)
+              ? OptionalLong.of(slowest)
+              : observation.middleApplied(group);
       slowest = Math.min(slowest, middle.orElse(slowest));
       for (String node : observation.layout().placement(group).keepers()) {
         var replica = new ReplicaId(node, group);

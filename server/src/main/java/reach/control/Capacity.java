@@ -84,7 +84,13 @@ final class Capacity {
             .mapToLong(Map.Entry::getValue)
             .min()
             .orElse(UNHEARD_LIMIT);
+    groups.keySet().removeIf(observation.layout().sets()::isRetired);
     observation.groups().forEach(group -> of(group).update(observation));
+    long expected = observation.shareOfANewGroup(group -> of(group).households());
+    observation
+        .groups()
+        .filter(observation::isBeingBuilt)
+        .forEach(group -> of(group).expect(expected));
     if (groups.values().stream().allMatch(GroupHouseholds::isKnown)) {
       inheritedLargest = 0;
     }
@@ -93,7 +99,10 @@ final class Capacity {
     long[] bytesAfter = bytesAfterEach(observation.manifest().log());
     for (int group : observation.groups().toArray()) {
       GroupHouseholds counted = of(group);
-      long unapplied = mostAfter(group, counted.applied(), observation, bytesAfter);
+      long unapplied =
+          observation.isBeingBuilt(group)
+              ? 0
+              : mostAfter(group, counted.applied(), observation, bytesAfter);
       for (String node : observation.layout().placement(group).keepers()) {
         Load load = loads.computeIfAbsent(node, _ -> new Load());
         load.held += counted.households();
@@ -175,6 +184,12 @@ final class Capacity {
         && (share < WARNING_PERCENT / 100.0 || (share < 1 && share <= giversShare));
   }
 
+  /// How many groups like one a node can take beside those that it keeps, without filling.
+  long roomFor(String node, int group, Collection<Integer> kept) {
+    return Math.max(0, limitOf(node) - householdsOf(kept) - 1)
+        / Math.max(1, of(group).households());
+  }
+
   private boolean fits(String node, int group, Collection<Integer> kept) {
     long numbers = of(group).numbers() + kept.stream().mapToLong(each -> of(each).numbers()).sum();
     return !overfills(numbers, 0, limitOf(node));
@@ -207,7 +222,7 @@ final class Capacity {
   private static long mostAfter(
       int group, long applied, Observation observation, long[] bytesAfter) {
     int done = observation.manifest().log().countThrough(applied);
-    int groups = observation.layout().view().placements().size();
+    int groups = observation.layout().sets().of(group).size();
     long spooled =
         observation
             .manifest()

@@ -13,7 +13,7 @@ final class FullDisks {
   /// Why no pairs may be added.
   static Optional<String> obstacle(Observation observation) {
     return observation
-        .groups()
+        .servedGroups()
         .mapToObj(group -> stoppingAdds(group, observation))
         .filter(full -> !full.isEmpty())
         .findFirst()
@@ -26,7 +26,7 @@ final class FullDisks {
   /// As in [reach.manifest.Bulletin.Room].
   static Optional<Long> replicaBytes(Observation observation) {
     return observation
-        .groups()
+        .servedGroups()
         .boxed()
         .flatMap(group -> replicaBytes(group, observation).stream())
         .min(Long::compare);

@@ -59,6 +59,12 @@ final class GroupHouseholds {
     lastCounts = counts;
   }
 
+  /// For a group that is being built, and may have no replica yet.
+  void expect(long share) {
+    households = Math.max(households, share);
+    known = true;
+  }
+
   private long settle(long most, List<String> keepers) {
     owed.clear();
     keepers.forEach(node -> owed.put(node, most));

@@ -1,5 +1,7 @@
 package reach.control;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reach.cluster.GroupSet;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.Command.Move;
@@ -42,7 +45,7 @@ final class GroupMoves {
   private final Capacity capacity;
   private final List<Member> targets;
 
-  /// By node, the groups that it is to keep.
+  /// By node, the groups that it is to keep. Each set is spread evenly by itself.
   private final Map<String, List<Integer>> kept = new HashMap<>();
 
   /// By node, the groups that take its heap. One that is leaving does so until it has left.
@@ -74,12 +77,16 @@ final class GroupMoves {
     var plan = new GroupMoves(observation, gone, lag, capacity);
     observation.groups().forEach(plan::repair);
     if (plan.moves.isEmpty() && observation.groups().allMatch(plan::isSettled)) {
-      plan.rebalance();
+      plan.rebalance(observation.layout().sets().all().getLast());
     }
     return plan.moves;
   }
 
   private void repair(int group) {
+    if (observation.isBeingBuilt(group) && lacksABuilder(group)) {
+      chooseBuilder(group);
+      return;
+    }
     if (isOrphaned(group) && adopt(group)) {
       return;
     }
@@ -120,6 +127,27 @@ final class GroupMoves {
       next = firstOf(FullDisks.stoppingAdds(group, observation), full -> relieving(full, group));
     }
     next.ifPresent(moving -> move(group, moving));
+  }
+
+  /// A group's only holder builds it. While the serving set lacks a group, no builder gets far.
+  private boolean lacksABuilder(int group) {
+    Placement placement = layout.placement(group);
+    if (placement.keepers().stream().anyMatch(node -> observation.claim(node, group).isPresent())) {
+      return false;
+    }
+    return placement.holders().size() == 1
+        ? mustLeave(placement.holders().getFirst(), group)
+            && layout.sets().serving().groups().noneMatch(old -> observation.copies(old).isEmpty())
+        : isOrphaned(group);
+  }
+
+  private void chooseBuilder(int group) {
+    if (layout.placement(group).holders().size() > 1) {
+      move(group, Placement.NOWHERE);
+    } else if (requireNonNull(layout.sets().regrouping()).base() != null) {
+      bestTarget(group, null, node -> capacity.roomFor(node, group, inHeapOf(node)) > 0)
+          .ifPresent(builder -> move(group, Placement.settled(List.of(builder.name()))));
+    }
   }
 
   /// A holder that only another domain may replace must not keep the others waiting.
@@ -208,7 +236,7 @@ final class GroupMoves {
             .filter(node -> !holders.contains(node) && !gone.contains(node))
             .filter(node -> observation.shard(node).filter(s -> s.mayHaveCopy(group)).isPresent())
             .filter(node -> !observation.isStranded(node, group))
-            .sorted(Comparator.comparingInt(this::loadOf))
+            .sorted(Comparator.comparingInt(node -> loadOf(node, group)))
             .toList();
     String incoming = placement.incoming();
     if (incoming != null && finders.contains(incoming)) {
@@ -260,7 +288,7 @@ final class GroupMoves {
       return false;
     }
     // The loads already count this move as done, which narrows the gap by two.
-    int gap = loadOf(outgoing) - loadOf(moving.incoming()) + 2;
+    int gap = loadOf(outgoing, group) - loadOf(moving.incoming(), group) + 2;
     return observation.keepsPace(outgoing, group) && !improves(moving, gap);
   }
 
@@ -284,17 +312,19 @@ final class GroupMoves {
         .min(
             Comparator.comparing(this::isOnProbation)
                 .thenComparing(node -> layout.sharesDomain(node, staying))
-                .thenComparingInt(node -> loadOf(node.name()))
+                .thenComparingInt(node -> loadOf(node.name(), group))
+                .thenComparingInt(node -> keptBy(node.name()).size())
                 .thenComparing(node -> !partners.contains(node.name())));
   }
 
   /// Starts one wave of moves that spread domains or even out the load. The log is pinned while a
   /// wave copies, and is truncated before the next. The fullest nodes give first, so that none
   /// gives a group that it would have to get back.
-  private void rebalance() {
+  private void rebalance(GroupSet set) {
     long domains = targets.stream().map(Member::domain).distinct().count();
-    var loads = targets.stream().mapToInt(node -> loadOf(node.name())).summaryStatistics();
-    var unmoved = new ArrayList<>(observation.groups().boxed().toList());
+    var loads =
+        targets.stream().mapToInt(node -> loadOf(node.name(), set.first())).summaryStatistics();
+    var unmoved = new ArrayList<>(set.groups().boxed().toList());
     for (int level = loads.getMax(); level > 0; level--) {
       for (var groups = unmoved.iterator(); groups.hasNext(); ) {
         int group = groups.next();
@@ -305,7 +335,7 @@ final class GroupMoves {
           continue;
         }
         for (String from : holders) {
-          if (loadOf(from) >= level && tryMove(group, from)) {
+          if (loadOf(from, group) >= level && tryMove(group, from)) {
             groups.remove();
             break;
           }
@@ -324,7 +354,7 @@ final class GroupMoves {
         bestTarget(group, from, fits)
             .filter(to -> !isOnProbation(to) && fitsWave(group, to.name()))
             .map(to -> new Placement(holders, to.name(), from))
-            .filter(next -> improves(next, loadOf(from) - loadOf(next.incoming())));
+            .filter(next -> improves(next, loadOf(from, group) - loadOf(next.incoming(), group)));
     better.ifPresent(next -> move(group, next));
     return better.isPresent();
   }
@@ -349,6 +379,8 @@ final class GroupMoves {
   private boolean isSettled(int group) {
     Placement placement = layout.placement(group);
     return placement.incoming() == null
+        && (!observation.isBeingBuilt(group)
+            || placement.holders().size() >= layout.copies(Role.SHARD))
         && placement.holders().stream().allMatch(node -> observation.keepsPace(node, group));
   }
 
@@ -384,8 +416,13 @@ final class GroupMoves {
     return spare - promisedBytes.getOrDefault(node, 0L);
   }
 
-  private int loadOf(@Nullable String node) {
-    return keptBy(node).size();
+  /// How many groups of the same set as one a node is to keep.
+  private int loadOf(@Nullable String node, int group) {
+    int load = 0;
+    for (int each : keptBy(node)) {
+      load += GroupSet.serialOf(each) == GroupSet.serialOf(group) ? 1 : 0;
+    }
+    return load;
   }
 
   private List<Integer> keptBy(@Nullable String node) {

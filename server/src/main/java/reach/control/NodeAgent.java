@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 import reach.base.Deadline;
 import reach.cluster.Member;
 import reach.cluster.Role;
@@ -188,7 +187,8 @@ public final class NodeAgent implements AutoCloseable {
   private boolean hasCaughtUp(ShardReport report) {
     var layout = manifest.layout();
     long slowest =
-        IntStream.range(0, host.config().sharding().groups())
+        layout
+            .servedGroups()
             .filter(group -> layout.placement(group).holders().contains(host.name()))
             .mapToLong(
                 group ->

@@ -4,11 +4,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import reach.cluster.Role;
 import reach.log.LogNode;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
+import reach.manifest.GroupSets;
 import reach.manifest.Layout;
 import reach.manifest.Placement;
 import reach.manifest.Progress;
@@ -68,13 +70,13 @@ record Observation(
 
   /// Whether an empty replica can get all that it needs from the log.
   boolean logRebuilds(int group) {
-    return Restore.isOrigin(manifest.floor(group)) && lostThrough == 0;
+    return Restore.isOrigin(manifest.floor(group)) && lostThrough == 0 && !isBeingBuilt(group);
   }
 
   /// The lost block that replicas should stop waiting for, since every group has a copy that is
   /// past it; or 0.
   long copyInsteadThrough() {
-    return lostThrough > 0 && groups().noneMatch(group -> copies(group).isEmpty())
+    return lostThrough > 0 && servedGroups().noneMatch(group -> copies(group).isEmpty())
         ? lostThrough
         : 0;
   }
@@ -99,7 +101,15 @@ record Observation(
   }
 
   IntStream groups() {
-    return IntStream.range(0, layout().view().placements().size());
+    return layout().groups();
+  }
+
+  IntStream servedGroups() {
+    return layout().servedGroups();
+  }
+
+  boolean isBeingBuilt(int group) {
+    return layout().sets().isBeingBuilt(group);
   }
 
   long boot(String node) {
@@ -203,9 +213,18 @@ record Observation(
         + manifest.log().from(snapshot).blocks().size();
   }
 
-  /// What a copy of a group takes on disk; 0 if no holder has one.
+  /// What a copy of a group takes on disk. With none it is 0, unless it is yet to be built.
   long bytesOf(int group) {
-    return copies(group).stream().mapToLong(ShardReport.Claim::bytes).max().orElse(0);
+    return copies(group).stream()
+        .mapToLong(ShardReport.Claim::bytes)
+        .max()
+        .orElseGet(() -> isBeingBuilt(group) ? shareOfANewGroup(this::bytesOf) : 0);
+  }
+
+  /// What a group that is being built will have of something that the serving groups have.
+  long shareOfANewGroup(IntToLongFunction amount) {
+    GroupSets sets = layout().sets();
+    return sets.serving().groups().mapToLong(amount).sum() / sets.all().getLast().size();
   }
 
   /// A target must have room for a tenth more than the group takes, as it grows during the copy.
@@ -233,11 +252,11 @@ record Observation(
   }
 
   /// The groups whose folders a node may delete: those placed elsewhere that have all their copies
-  /// there, and unusable ones that are in the way of their replacement.
+  /// there, those of retired sets, and unusable ones that are in the way of their replacement.
   List<Integer> deletableGroups(String node) {
     return shard(node).stream()
         .flatMap(shard -> shard.folders().stream())
-        .filter(group -> group < layout().view().placements().size() && mayDelete(node, group))
+        .filter(group -> layout().sets().isRetired(group) || mayDelete(node, group))
         .toList();
   }
 

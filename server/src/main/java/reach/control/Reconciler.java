@@ -58,6 +58,7 @@ final class Reconciler {
   private final LagDetector lagging;
   private final Backpressure backpressure;
   private final Spooling spooling;
+  private final Regrouper regrouper;
   private final RepairLimits repairs;
   private final Capacity capacity = new Capacity();
   private Optional<PreviousRound> last = Optional.empty();
@@ -80,6 +81,7 @@ final class Reconciler {
     lagging = new LagDetector(ages, dead);
     backpressure = new Backpressure(ages, dead);
     spooling = new Spooling(host);
+    regrouper = new Regrouper(host);
     repairs = new RepairLimits(host.scheduler(), dead);
     notBefore = host.scheduler().after(Duration.ZERO);
     continuousUntil = notBefore;
@@ -126,10 +128,11 @@ final class Reconciler {
         repairs.update(
             observation, gone, planned.stream().filter(move -> !held.contains(move)).toList());
     List<Move> moves = limited.moves();
-    Optional<String> unservable =
-        new Servability(observation, host.config().sharding(), unservable().isEmpty()).obstacle();
+    boolean movesServed = moves.stream().anyMatch(move -> !observation.isBeingBuilt(move.group()));
+    Regrouper.Verdict regrouping = regrouper.update(observation, capacity, moves.isEmpty());
+    Optional<String> unservable = new Servability(observation, unservable().isEmpty()).obstacle();
     ClusterStatus status =
-        Statuses.of(host.config(), observation, !moves.isEmpty(), unservable)
+        Statuses.of(host.config(), observation, movesServed, unservable)
             .withWarnings(room.warnings())
             .withWarnings(lag.warnings())
             .withWarnings(limited.warnings())
@@ -137,6 +140,9 @@ final class Reconciler {
             .withWarnings(planned.isEmpty() ? stuckDrains(observation) : List.of())
             .withWarnings(planned.isEmpty() ? keptForItsDomain(observation, gone) : List.of())
             .withWarnings(lingering.stream().map(Reconciler::stillHoldsBlocks).toList());
+    if (state.layout().view().level() >= FormatLevel.THIRD) {
+      status = status.withGroups(state.layout().sets().serving().size(), regrouping.status());
+    }
     retired.update(status);
     statusLog.update(status, observation);
     last =
@@ -167,6 +173,9 @@ final class Reconciler {
     }
     if (!moves.isEmpty() && commit(new Command.Place(state.progress().epoch(), moves))) {
       LOG.info("Placed {}", moves);
+    }
+    if (regrouping.next() != null && commit(regrouping.next())) {
+      LOG.info("Committed {}", regrouping.next());
     }
     if (!holders.isEmpty()) {
       commit(new Command.AddHolders(holders));

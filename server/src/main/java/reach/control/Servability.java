@@ -9,7 +9,6 @@ import reach.manifest.Block;
 import reach.manifest.BlockPage;
 import reach.manifest.Restore;
 import reach.shard.ShardReport;
-import reach.sketch.Sharding;
 
 /// Decides from one observation whether a batch that is acknowledged now could ever be served.
 ///
@@ -21,7 +20,7 @@ import reach.sketch.Sharding;
 /// ingest.
 ///
 /// @param shownBefore whether the previous observation found batches servable
-record Servability(Observation observation, Sharding sharding, boolean shownBefore) {
+record Servability(Observation observation, boolean shownBefore) {
   private static final String SEE = " See docs/catalog.md, \"Restoring from backups\".";
 
   /// Why a new batch could not be served, or empty if it could.
@@ -31,7 +30,7 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
       return ahead;
     }
     long slowest = observation.progress().snapshot();
-    for (int group : observation.groups().toArray()) {
+    for (int group : observation.layout().sets().serving().groups().toArray()) {
       OptionalLong start = bestStart(group);
       if (start.isEmpty()) {
         return Optional.of(withoutReplica(group));
@@ -42,7 +41,7 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
   }
 
   private String withoutReplica(int group) {
-    String shards = sharding.describe(group);
+    String shards = observation.layout().sets().describe(group);
     return awaiting(
             shards, observation.layout().placement(group).keepers(), this::hasOpenedReplicas)
         .orElse(
@@ -91,7 +90,11 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
         return Optional.of(
             "the replica of %s on %s is ahead of the catalog, which has lost its snapshot %d. %s%s"
                 .formatted(
-                    sharding.describe(group), node, stray.get().newest().snapshot(), advice, SEE));
+                    observation.layout().sets().describe(group),
+                    node,
+                    stray.get().newest().snapshot(),
+                    advice,
+                    SEE));
       }
     }
     return Optional.empty();

@@ -31,7 +31,7 @@ final class Spooling {
   /// Spools are written once a block is this old, so each order takes in ten seconds or more.
   private static final long DUE_MILLIS = 2 * FLUSHED_MILLIS;
 
-  /// A spool for every group saves no disk. It is written only to shorten a log of this many
+  /// A spool for a whole set saves no disk. It is written only to shorten a log of this many
   /// blocks.
   private static final int MANY_BLOCKS = 10_000;
 
@@ -89,9 +89,12 @@ final class Spooling {
             .boxed()
             .toList();
     boolean saves =
-        behind.size() < observation.groups().count() || log.blocks().size() >= MANY_BLOCKS;
+        observation.layout().sets().all().stream()
+                .allMatch(set -> behind.stream().filter(set::has).count() < set.size())
+            || log.blocks().size() >= MANY_BLOCKS;
     boolean copied =
         behind.stream()
+            .filter(group -> !observation.isBeingBuilt(group))
             .allMatch(
                 group ->
                     observation.copies(group).stream().anyMatch(copy -> copy.flushed() >= through));

@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
 import reach.manifest.ClusterStatus;
+import reach.manifest.GroupSets;
 import reach.runtime.Host;
 
 /// Logs how the cluster's status changes from round to round. Not thread-safe.
@@ -24,13 +25,11 @@ final class StatusLog {
     UNAVAILABLE
   }
 
-  private final Host host;
   private final Deadline othersStarted;
   private final Map<Integer, GroupState> groups = new HashMap<>();
   private List<String> silent = List.of();
 
   StatusLog(Host host) {
-    this.host = host;
     othersStarted = host.scheduler().after(STARTING_TIME);
   }
 
@@ -43,7 +42,9 @@ final class StatusLog {
     onlyIn(nowSilent, silent, nodes -> LOG.warn("No answer from {}", nodes));
     onlyIn(silent, nowSilent, nodes -> LOG.info("No longer missing: {}", nodes));
     silent = nowSilent;
-    observation.groups().forEach(group -> update(group, stateOf(group, observation)));
+    GroupSets sets = observation.layout().sets();
+    groups.keySet().removeIf(sets::isRetired);
+    observation.servedGroups().forEach(group -> update(group, stateOf(group, observation), sets));
   }
 
   private GroupState stateOf(int group, Observation observation) {
@@ -56,12 +57,12 @@ final class StatusLog {
         : GroupState.UNAVAILABLE;
   }
 
-  private void update(int group, GroupState state) {
+  private void update(int group, GroupState state, GroupSets sets) {
     GroupState before = groups.put(group, state);
     if (state == before || (before == null && state == GroupState.ANSWERING)) {
       return;
     }
-    String shards = host.config().sharding().describe(group);
+    String shards = sets.describe(group);
     switch (state) {
       case STARTING -> LOG.info("Waiting for a replica of {} to start", shards);
       case ANSWERING -> LOG.info("A replica answers for {}", shards);

@@ -15,6 +15,7 @@ import reach.cluster.VoterSet;
 import reach.log.LogNode;
 import reach.manifest.Block;
 import reach.manifest.ClusterStatus;
+import reach.manifest.GroupSets;
 import reach.manifest.Layout;
 import reach.manifest.Spools;
 import reach.shard.ShardReport;
@@ -51,10 +52,14 @@ final class Statuses {
     var nodes = layout.members().stream().map(new Statuses(observation)::node).toList();
     int wanted = layout.copies(Role.SHARD);
     int missingGroups =
-        observation.groups().map(g -> Math.max(0, wanted - observation.copies(g).size())).sum();
+        observation
+            .servedGroups()
+            .map(g -> Math.max(0, wanted - observation.copies(g).size()))
+            .sum();
     int missingBlocks = BlockCopies.missing(observation);
     int moving =
-        (int) observation.groups().filter(g -> layout.placement(g).incoming() != null).count();
+        (int)
+            observation.servedGroups().filter(g -> layout.placement(g).incoming() != null).count();
     boolean healthy =
         !movesPlanned
             && unservable.isEmpty()
@@ -72,9 +77,9 @@ final class Statuses {
             missingGroups,
             moving,
             observation
-                .groups()
+                .servedGroups()
                 .filter(group -> observation.copies(group).isEmpty())
-                .mapToObj(leader.sharding()::describe)
+                .mapToObj(layout.sets()::describe)
                 .toList(),
             nodes,
             unservable.orElse(null),
@@ -84,6 +89,7 @@ final class Statuses {
                     spooled(observation).stream(),
                     failingDisks(observation),
                     fullHeaps(observation),
+                    keptForPins(layout.sets()),
                     idleShardNodes(layout, nodes).stream())
                 .flatMap(warnings -> warnings)
                 .toList(),
@@ -111,6 +117,14 @@ final class Statuses {
         : Optional.of(
             "Spools keep %d MB, on three log nodes each, for replicas that are missing or behind. Groups with such a replica: %d."
                 .formatted(Math.ceilDiv(bytes, 1_000_000), spools.floors().size()));
+  }
+
+  private static Stream<String> keptForPins(GroupSets sets) {
+    return sets.served().size() == 1
+        ? Stream.empty()
+        : Stream.of(
+            "%s. They are dropped a minute after the last snapshot before %d has expired."
+                .formatted(ClusterStatus.KEPT_FOR_PINS, sets.serving().since()));
   }
 
   private static Stream<String> failingDisks(Observation observation) {
@@ -152,7 +166,7 @@ final class Statuses {
         nodes.stream()
             .filter(node -> node.roles().contains(Role.SHARD) && !node.draining())
             .count();
-    int groups = layout.view().placements().size();
+    int groups = layout.sets().all().getLast().size();
     int replicas = groups * Layout.COPIES;
     return shardNodes <= replicas
         ? List.of()
@@ -171,15 +185,17 @@ final class Statuses {
   private ClusterStatus.Node node(Member member) {
     String name = member.name();
     List<Integer> groups = groupsOf.getOrDefault(name, List.of());
+    List<Integer> served =
+        groups.stream().filter(group -> !observation.isBeingBuilt(group)).toList();
     String converting = observation.shard(name).map(ShardReport::converting).orElse(null);
     boolean ready =
         observation.report(name).filter(Heartbeat.Report::otherRolesReady).isPresent()
             && converting == null
             && !observation.hasFailingDisk(name)
             && (!member.has(Role.LOG) || observation.hasAllBlocks(name))
-            && groups.stream().allMatch(group -> observation.isCurrent(name, group));
+            && served.stream().allMatch(group -> observation.isCurrent(name, group));
     long newest = observation.progress().snapshot();
-    long slowest = groups.stream().mapToLong(group -> applied(name, group)).min().orElse(newest);
+    long slowest = served.stream().mapToLong(group -> applied(name, group)).min().orElse(newest);
     boolean draining = layout.isDraining(name);
     return new ClusterStatus.Node(
         name,
@@ -206,7 +222,7 @@ final class Statuses {
   private boolean mayHaveLastCopy(String node) {
     return observation.shard(node).stream()
         .flatMap(shard -> shard.folders().stream())
-        .filter(group -> group < layout.view().placements().size())
+        .filter(group -> layout.sets().find(group).isPresent())
         .anyMatch(
             group -> !observation.hasCurrentCopy(group) || !observation.hasCopiesApart(group));
   }

@@ -1,7 +1,9 @@
 package reach.control;
 
 import java.util.List;
+import reach.manifest.Regrouping;
 import reach.manifest.Spool;
+import reach.manifest.machine.ManifestMachine;
 import reach.shard.ShardReport;
 
 /// Decides how much of the log can go.
@@ -21,6 +23,10 @@ final class Truncation {
 
   /// The same for one group.
   static long coveredThrough(Observation observation, int group) {
+    Regrouping regrouping = observation.layout().sets().regrouping();
+    if (regrouping != null && regrouping.target().has(group)) {
+      return neededAfter(regrouping, observation.manifest());
+    }
     long flushed =
         observation.layout().placement(group).keepers().stream()
             .mapToLong(
@@ -28,6 +34,18 @@ final class Truncation {
             .min()
             .orElse(0);
     return Math.min(flushed, observation.progress().snapshot());
+  }
+
+  /// Until the switch any of the set's replicas may have to be built again. While there is no base,
+  /// the log keeps each open load of which it still has the start.
+  private static long neededAfter(Regrouping regrouping, ManifestMachine.State manifest) {
+    long floor = manifest.floor(regrouping.target().first());
+    return regrouping.base() != null
+        ? regrouping.loadsAfter()
+        : manifest.openLoads().stream()
+            .filter(load -> load >= floor)
+            .findFirst()
+            .orElse(manifest.progress().snapshot());
   }
 
   /// Whether truncating through a snapshot would drop a block or a spool.

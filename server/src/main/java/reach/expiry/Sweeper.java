@@ -300,7 +300,7 @@ public final class Sweeper implements Loop.Step {
   /// A node with many replicas reads no more in all than one with a single replica.
   private long mostPairs() {
     int nodesForEachCopy = manifest.shardNodes().size() / manifest.layout().copies(Role.SHARD);
-    long shares = Math.clamp(nodesForEachCopy, 1, host.config().sharding().groups());
+    long shares = Math.clamp(nodesForEachCopy, 1, manifest.layout().sets().coarsest().groups());
     return Math.clamp(
         coveredPairs / BLOCKS, shares * FEWEST_PAIRS_A_NODE, shares * MOST_PAIRS_A_NODE);
   }

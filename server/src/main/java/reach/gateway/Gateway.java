@@ -169,8 +169,8 @@ public final class Gateway implements AutoCloseable {
     router.open("/openapi.json", () -> description);
 
     var cluster = new ClusterName(backend.history(), backend.manifest());
-    var large = new LargeChanges(backend, config.sharding());
-    var removals = new RemovalRoom(backend, config.sharding().groups(), large.room());
+    var large = new LargeChanges(backend);
+    var removals = new RemovalRoom(backend, large.room());
     router.add(
         POST,
         "/v1/batches",
@@ -222,6 +222,8 @@ public final class Gateway implements AutoCloseable {
     router.add(DELETE, "/v1/nodes/{name}", OPERATE, queue, control::forget);
     router.add(GET, "/v1/voters", READ, queue, control::voters);
     router.add(POST, "/v1/voters", OPERATE, queue, control::changeVoters);
+    router.add(POST, "/v1/regrouping", OPERATE, queue, control::regroup);
+    router.add(DELETE, "/v1/regrouping", OPERATE, queue, control::cancelRegrouping);
     var digests = new DigestRoutes(backend);
     router.add(GET, "/v1/digests", BASICS, queue, digests::show);
     router.add(POST, "/v1/digests", OPERATE, queue, digests::set);

@@ -10,7 +10,7 @@ final class BandCache {
   private static final long MAX_BYTES = Math.min(128 << 20, NodeHeap.sharedBytes() / 10);
   private static final int SLICE_OVERHEAD_BYTES = 64;
 
-  record Key(BlockId block, int band) {}
+  record Key(BlockId block, Bands bands, int band) {}
 
   private final LinkedHashMap<Key, CompletableFuture<BlockParts>> bands = new LinkedHashMap<>();
   private final LinkedHashMap<Key, Long> sizes = new LinkedHashMap<>();

@@ -18,17 +18,17 @@ final class BandReader {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
 
   private final Host host;
-  private final BlockFiles files;
+  private final BlockCutter files;
   private final BlockFetcher fetcher;
-  private final Bands bands;
+
   private final BandCache cache = new BandCache();
   private final Executor fetchThreads;
 
-  BandReader(Host host, BlockFiles files, BlockFetcher fetcher) {
+  BandReader(Host host, BlockCutter files, BlockFetcher fetcher) {
     this.host = host;
     this.files = files;
     this.fetcher = fetcher;
-    bands = Bands.of(host.config());
+
     fetchThreads = host.scheduler().pool("log-fetch", FETCHERS);
   }
 
@@ -38,54 +38,58 @@ final class BandReader {
   }
 
   /// For each block, its shared part and the slices of the band's groups.
-  List<CompletableFuture<BlockParts>> gather(List<Block> blocks, int band) {
+  List<CompletableFuture<BlockParts>> gather(List<Block> blocks, Bands bands, int band) {
     var slices = new ArrayList<CompletableFuture<BlockParts>>();
     var noPairs = BlockParts.of(new byte[bands.end(band) - bands.first(band)][0]);
     var missed = new ArrayList<Block>();
     for (Block block : blocks) {
       slices.add(
           block.addsPairs()
-              ? cache.get(new BandCache.Key(block.id(), band), () -> missed.add(block))
+              ? cache.get(new BandCache.Key(block.id(), bands, band), () -> missed.add(block))
               : CompletableFuture.completedFuture(noPairs));
     }
     var toFetch = new LinkedHashMap<List<String>, List<Block>>();
     for (Block block : missed) {
-      if (!readHere(block, band)) {
+      if (!readHere(block, bands, band)) {
         var sameHolders = block.holders().stream().sorted().toList();
         toFetch.computeIfAbsent(sameHolders, _ -> new ArrayList<>()).add(block);
       }
     }
     Deadline deadline = host.scheduler().afterStall(FETCH_TIMEOUT);
-    toFetch.values().forEach(some -> fetchThreads.execute(() -> fetch(some, band, deadline)));
+    toFetch
+        .values()
+        .forEach(some -> fetchThreads.execute(() -> fetch(some, bands, band, deadline)));
     return slices;
   }
 
   /// Fills the cache from this node's disk, and says whether it could.
-  private boolean readHere(Block block, int band) {
+  private boolean readHere(Block block, Bands bands, int band) {
     if (!block.holders().contains(host.name())) {
       return false;
     }
     try {
-      BlockParts parts = files.parts(block, bands.first(band), bands.end(band));
-      cache.fill(new BandCache.Key(block.id(), band), parts);
+      BlockParts parts = files.parts(block, bands.groups(), bands.first(band), bands.end(band));
+      cache.fill(new BandCache.Key(block.id(), bands, band), parts);
       return true;
     } catch (Refusal lostOrDamaged) {
       return false;
     }
   }
 
-  private void fetch(List<Block> blocks, int band, Deadline deadline) {
+  private void fetch(List<Block> blocks, Bands bands, int band, Deadline deadline) {
     try {
-      var read = fetcher.read(new SliceRead(blocks, bands.first(band), bands.end(band)), deadline);
+      var read =
+          fetcher.read(
+              new SliceRead(blocks, bands.groups(), bands.first(band), bands.end(band)), deadline);
       for (int i = 0; i < blocks.size(); i++) {
-        cache.fill(new BandCache.Key(blocks.get(i).id(), band), read.get(i));
+        cache.fill(new BandCache.Key(blocks.get(i).id(), bands, band), read.get(i));
       }
     } catch (RuntimeException failure) {
       if (blocks.size() > 1 && !deadline.passed()) {
         // No holder has them all, but each may still be on one.
-        fetch(blocks.subList(0, 1), band, deadline);
+        fetch(blocks.subList(0, 1), bands, band, deadline);
       }
-      blocks.forEach(block -> cache.fail(new BandCache.Key(block.id(), band), failure));
+      blocks.forEach(block -> cache.fail(new BandCache.Key(block.id(), bands, band), failure));
     }
   }
 }

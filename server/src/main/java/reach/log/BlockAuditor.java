@@ -156,7 +156,7 @@ final class BlockAuditor {
 
   private void copy(Block block) throws IOException {
     int groups = host.config().sharding().groups();
-    var all = new SliceRead(List.of(block), 0, groups);
+    var all = new SliceRead(List.of(block), groups, 0, groups);
     BlockParts parts =
         fetcher.read(all, host.scheduler().afterStall(Timing.LONG_TIMEOUT)).getFirst();
     byte[] bytes = BlockFormat.encode(block.id(), parts);

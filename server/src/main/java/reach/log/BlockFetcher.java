@@ -23,17 +23,14 @@ record BlockFetcher(Host host, ManifestClient manifest) {
     String domain = host.config().self().domain();
     holders.sort(Comparator.comparing(holder -> !holder.domain().equals(domain)));
     long bytes = read.blocks().stream().mapToLong(Block::bytes).sum();
-    int groups = host.config().sharding().groups();
-    var hedgeDelay = LogNode.hedgeDelay(bytes * (read.end() - read.first()) / groups);
+
+    var hedgeDelay = LogNode.hedgeDelay(bytes * (read.end() - read.first()) / read.groups());
+    byte[] request = read.toBytes(host.config().sharding());
     return read.parse(
         host.hedger()
             .callOne(
                 manifest.silentLast(holders),
                 new Hedger.Call(
-                    SliceRead.METHOD,
-                    read.toBytes(),
-                    hedgeDelay,
-                    Timing.MAX_HEDGE_DELAY,
-                    deadline)));
+                    SliceRead.METHOD, request, hedgeDelay, Timing.MAX_HEDGE_DELAY, deadline)));
   }
 }

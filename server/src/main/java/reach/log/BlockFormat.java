@@ -18,7 +18,7 @@ import reach.wire.Checksum;
 ///         24      4  part count p
 ///         28     8p  for each part: where it ends, and its CRC32C
 ///      28+8p      4  CRC32C of everything above, which the manifest also holds
-///      32+8p         the parts: each group's slice in order, and in version 2 the shared part
+///      32+8p         the parts: each founding group's slice, and in version 2 the shared part
 ///
 /// One part can be read and checked without the others. A block whose shared part is empty has
 /// version 1, so a block's parts decide its bytes, and a repair makes the file that the manifest

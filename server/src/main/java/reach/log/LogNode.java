@@ -17,6 +17,7 @@ import reach.runtime.SystemDisk;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 import reach.runtime.Workers;
+import reach.sketch.Sharding;
 import reach.wire.FormatLevel;
 
 /// The log role: stores blocks for gateways, serves them to other log nodes, and serves their
@@ -63,8 +64,9 @@ public final class LogNode implements AutoCloseable {
 
   private LogNode(Host host, ManifestClient manifest) {
     this.manifest = manifest;
-    int groups = host.config().sharding().groups();
-    files = new BlockFiles(host.disk(), host.config().data(), groups);
+    Sharding founding = host.config().sharding();
+    files = new BlockFiles(host.disk(), host.config().data(), founding.groups());
+    var cutter = new BlockCutter(files, founding);
     var fetcher = new BlockFetcher(host, manifest);
     auditor = new BlockAuditor(host, manifest, files, fetcher);
     auditing = new Loop(host.scheduler(), "block-auditor");
@@ -72,7 +74,7 @@ public final class LogNode implements AutoCloseable {
     var writers = new Workers(host.scheduler(), "log-write", 8, 64);
     var readers = new Workers(host.scheduler(), "log-read", 4, 1_024);
     var tail = new TailCache(host.scheduler(), manifest);
-    var bands = new BandReader(host, files, fetcher);
+    var bands = new BandReader(host, cutter, fetcher);
     var slices = new SliceServer(host, manifest, tail, bands);
     var spools = new SpoolWriter(host, manifest, bands);
     var spooler = new Workers(host.scheduler(), "log-spool", 1, 1);
@@ -84,7 +86,8 @@ public final class LogNode implements AutoCloseable {
         .serve(
             SliceRead.METHOD,
             (request, deadline) ->
-                readers.call(() -> SliceRead.fromBytes(request, groups).answer(files), deadline));
+                readers.call(
+                    () -> SliceRead.fromBytes(request, founding).answer(cutter), deadline));
     host.transport()
         .serve(
             LogReader.METHOD,

@@ -12,6 +12,7 @@ import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.cluster.Section;
 import reach.manifest.Slot;
 import reach.manifest.client.ManifestClient;
 import reach.runtime.Deputies;
@@ -62,7 +63,7 @@ public final class LogReader {
 
   private final Host host;
   private final ManifestClient manifest;
-  private final Bands bands;
+  private final Bands founding;
   private final List<Member> deputies;
   private final SharedPolls polls;
   private final Map<Integer, Cursor> cursors = new ConcurrentHashMap<>();
@@ -73,7 +74,7 @@ public final class LogReader {
   public LogReader(Host host, ManifestClient manifest) {
     this.host = host;
     this.manifest = manifest;
-    bands = Bands.of(host.config());
+    founding = Bands.of(host.config());
     deputies = new Deputies(host.config()).all();
     polls = new SharedPolls(host.scheduler());
   }
@@ -112,19 +113,21 @@ public final class LogReader {
       host.scheduler().pause(rested.remaining());
       return poll(List.of(group), from).getFirst();
     }
-    int band = bands.bandOf(group);
+    Bands bands = founding.forSetOf(group, manifest.layout());
+    int first = group - bands.placeOf(group);
+    var band = new Section(first, first + bands.width());
     return polls.next(
         group,
-        new SharedPolls.Position(band, from.after),
+        new SharedPolls.Position(first, from.after),
         rested,
         () -> levelAt(band, from.after),
         groups -> poll(groups, from));
   }
 
   /// The groups of a band that can share a poll.
-  private List<Integer> levelAt(int band, long after) {
+  private List<Integer> levelAt(Section band, long after) {
     var level = new ArrayList<Integer>();
-    for (int other = bands.first(band); other < bands.end(band); other++) {
+    for (int other = band.first(); other < band.end(); other++) {
       Cursor its = cursors.get(other);
       if (its != null && its.after == after && its.canShare()) {
         level.add(other);
@@ -158,6 +161,7 @@ public final class LogReader {
   /// The leader's word on silent nodes is not enough: it may reach them, or come through them. Nor
   /// are pings: a node that answers them may be unable to learn of new blocks.
   private List<Member> serversOf(int group) {
+    Bands bands = founding.forSetOf(group, manifest.layout());
     var ring =
         new ArrayList<>(manifest.layout().ringFrom(Role.LOG, bands.bandOf(group), bands.count()));
     if (ring.size() > CANDIDATES) {

@@ -36,6 +36,8 @@ final class SharedPolls {
   }
 
   /// What the groups of one poll have in common.
+  ///
+  /// @param band its first group
   record Position(int band, long after) {}
 
   private final Scheduler scheduler;

@@ -5,37 +5,47 @@ import static reach.base.Checks.require;
 import java.util.ArrayList;
 import java.util.List;
 import reach.manifest.Block;
+import reach.sketch.Sharding;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
 /// Asks a holder for the slices of the groups from `first` up to `end` in some blocks. The reply
 /// lists them block by block, each after its block's shared part.
-record SliceRead(List<Block> blocks, int first, int end) {
+///
+/// @param groups how many their set has. It is sent only if the founding set has another number,
+///   and so only from format level 9.
+record SliceRead(List<Block> blocks, int groups, int first, int end) {
   static final String METHOD = "log.read";
 
   private static final int VERSION = 2;
 
-  byte[] toBytes() {
+  byte[] toBytes(Sharding founding) {
     var out = new WireWriter();
     out.writeVarint(VERSION);
     Block.writeAll(blocks, out);
     out.writeInt(first);
     out.writeInt(end);
+    if (groups != founding.groups()) {
+      out.writeInt(groups);
+    }
     return out.toBytes();
   }
 
-  static SliceRead fromBytes(byte[] message, int groups) {
+  static SliceRead fromBytes(byte[] message, Sharding founding) {
     var in = new WireReader(message);
     in.expectVersion("a read of slices", VERSION);
-    var read = new SliceRead(Block.readAll(in), in.readInt(), in.readInt());
-    require(0 <= read.first && read.first < read.end && read.end <= groups, "no such groups");
-    return read;
+    List<Block> blocks = Block.readAll(in);
+    int first = in.readInt();
+    int end = in.readInt();
+    int groups = in.hasMore() ? in.readInt() : founding.groups();
+    require(0 <= first && first < end && end <= groups, "no such groups");
+    return new SliceRead(blocks, groups, first, end);
   }
 
-  byte[] answer(BlockFiles files) {
+  byte[] answer(BlockCutter files) {
     var slices = new ArrayList<byte[]>();
     for (Block block : blocks) {
-      BlockParts parts = files.parts(block, first, end);
+      BlockParts parts = files.parts(block, groups, first, end);
       slices.add(parts.shared());
       slices.addAll(List.of(parts.slices()));
     }

@@ -42,7 +42,7 @@ final class SliceServer {
   private final ManifestClient manifest;
   private final BandReader reader;
   private final TailCache tail;
-  private final Bands bands;
+  private final Bands founding;
   private final Workers servers;
   private final ReplyRoom room;
 
@@ -51,7 +51,7 @@ final class SliceServer {
     this.manifest = manifest;
     this.reader = reader;
     this.tail = tail;
-    bands = Bands.of(host.config());
+    founding = Bands.of(host.config());
     servers = new Workers(host.scheduler(), "log-follow", 16, 4_096);
     room = new ReplyRoom(host.scheduler(), ROOM_BYTES);
   }
@@ -60,12 +60,20 @@ final class SliceServer {
   /// there is something to send, and room for that.
   byte[] follow(LogReader.Request request, Deadline deadline) {
     List<Integer> groups = request.groups();
+    Bands bands = bandsOf(request);
+    int first = groups.getFirst() - bands.placeOf(groups.getFirst());
+    int band = bands.bandOf(first);
+    int end = first + bands.end(band) - bands.first(band);
     require(
-        groups.stream().allMatch(group -> group >= 0 && group < bands.groups()), "no such group");
-    require(groups.stream().map(bands::bandOf).distinct().count() == 1, "a poll is for one band");
+        groups.stream().allMatch(group -> group >= first && group < end), "a poll is for one band");
     return tail.hold(request.after(), request.wanted(), deadline)
         ? servers.call(() -> begin(request, deadline), deadline).get()
         : SliceReply.toBytes(Collections.nCopies(groups.size(), SliceReply.NONE));
+  }
+
+  private Bands bandsOf(LogReader.Request request) {
+    require(!request.groups().isEmpty(), "a poll is for one band");
+    return founding.forSetOf(request.groups().getFirst(), manifest.layout());
   }
 
   /// Makes a small reply at once, and leaves the wait for a large one to the caller's thread.
@@ -75,9 +83,10 @@ final class SliceServer {
       return reply(spool.block().bytes(), deadline, () -> read(request, spool, deadline));
     }
     BlockPage page = tail.after(request.after());
+    Bands bands = bandsOf(request);
     long limit = Math.min(REPLY_BYTES, request.limit()) * bands.count();
     List<Block> blocks = page.unbroken(Math.min(MAX_SPAN_BYTES, limit));
-    return reply(bandBytes(blocks), deadline, () -> read(request, page, blocks, deadline));
+    return reply(bandBytes(blocks, bands), deadline, () -> read(request, page, blocks, deadline));
   }
 
   private Supplier<byte[]> reply(long bytes, Deadline deadline, Supplier<byte[]> read) {
@@ -104,12 +113,13 @@ final class SliceServer {
   /// For the first group alone, since the spool may lack the others.
   private byte[] read(LogReader.Request request, Spool spool, Deadline deadline) {
     int group = request.groups().getFirst();
-    int band = bands.bandOf(group);
-    var parts = reader.gather(List.of(spool.block()), band).getFirst();
+    int part = SpoolFormat.partOf(group, founding.groups());
+    var parts = reader.gather(List.of(spool.block()), founding, founding.bandOf(part)).getFirst();
     LogReader.Stretch rest =
         SpoolFormat.read(
             host.scheduler().get(parts, deadline, "a spool's holders"),
-            group - bands.first(band),
+            founding.placeOf(part),
+            group,
             request.after());
     return SliceReply.toBytes(
         List.of(SliceReply.of(rest.first(), rest.slices(), request.skip(), request.limit())));
@@ -117,10 +127,11 @@ final class SliceServer {
 
   private byte[] read(
       LogReader.Request request, BlockPage page, List<Block> blocks, Deadline deadline) {
+    Bands bands = bandsOf(request);
     int band = bands.bandOf(request.groups().getFirst());
     var slices = new ArrayList<BlockParts>();
     try {
-      for (var slice : reader.gather(blocks, band)) {
+      for (var slice : reader.gather(blocks, bands, band)) {
         slices.add(host.scheduler().get(slice, deadline, "a block's holders"));
       }
     } catch (Refusal refusal) {
@@ -132,10 +143,10 @@ final class SliceServer {
     }
     var replies = new ArrayList<SliceReply>();
     // Each group's slices repeat the shared parts, so together they can far exceed the band.
-    long left = SMALL_BYTES + bandBytes(blocks);
+    long left = SMALL_BYTES + bandBytes(blocks, bands);
     for (int group : request.groups()) {
       List<byte[]> own =
-          slices.stream().map(parts -> parts.forStore(group - bands.first(band))).toList();
+          slices.stream().map(parts -> parts.forStore(bands.placeOf(group))).toList();
       var reply = SliceReply.of(page.slots().getFirst(), own, request.skip(), request.limit());
       left -= reply.mostBytes();
       if (left < 0 && !replies.isEmpty()) {
@@ -146,7 +157,7 @@ final class SliceServer {
     return SliceReply.toBytes(replies);
   }
 
-  private long bandBytes(List<Block> blocks) {
+  private static long bandBytes(List<Block> blocks, Bands bands) {
     return blocks.stream().mapToLong(Block::bytes).sum() / bands.count();
   }
 }

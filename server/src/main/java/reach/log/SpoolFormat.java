@@ -5,8 +5,10 @@ import static reach.log.BlockFormat.check;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import reach.change.SliceFormat;
 import reach.manifest.Slot;
+import reach.sketch.Sharding;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
@@ -14,8 +16,8 @@ import reach.wire.WireWriter;
 ///
 ///     the shared part   a varint format version, the first slot, and then the shared part of each
 ///                       replaced block, with its length
-///     a group's part    its slice of each replaced block, with its length; or nothing, if the
-///                       spool lacks the group
+///     another part      for each kept group whose [#partOf] it is: the group's number, and then
+///                       with their total length, its slice of each replaced block with its length
 final class SpoolFormat {
   private static final int VERSION = 1;
   private static final int LENGTH_BYTES = 5;
@@ -28,21 +30,29 @@ final class SpoolFormat {
     return block.bytes() + LENGTH_BYTES * (1L + block.slices().length);
   }
 
+  /// A spool has as many parts as any block, though it may keep groups of any set.
+  static int partOf(int group, int parts) {
+    return Sharding.indexOf(group) % parts;
+  }
+
   /// @param blocks each with just a slice for each of the `kept` groups, in their order
-  /// @param groups how many the cluster has
+  /// @param groups how many the founding set has
   static BlockParts write(Slot first, List<BlockParts> blocks, List<Integer> kept, int groups) {
-    byte[][] parts = new byte[groups][];
-    Arrays.fill(parts, new byte[0]);
+    WireWriter[] parts = new WireWriter[groups];
+    Arrays.setAll(parts, _ -> new WireWriter(HEAD_BYTES));
     for (int i = 0; i < kept.size(); i++) {
       int place = i;
       List<byte[]> slices = blocks.stream().map(block -> block.slices()[place]).toList();
-      parts[kept.get(place)] = finish(writerFor(slices), slices);
+      WireWriter part = parts[partOf(kept.get(place), groups)];
+      part.writeInt(kept.get(place));
+      part.writeBytes(finish(writerFor(slices), slices));
     }
     List<byte[]> shared = blocks.stream().map(BlockParts::shared).toList();
     WireWriter head = writerFor(shared);
     head.writeVarint(VERSION);
     first.write(head);
-    return new BlockParts(finish(head, shared), parts);
+    return new BlockParts(
+        finish(head, shared), Stream.of(parts).map(WireWriter::toBytes).toArray(byte[][]::new));
   }
 
   private static WireWriter writerFor(List<byte[]> parts) {
@@ -57,10 +67,10 @@ final class SpoolFormat {
 
   /// What one group's store applies after a snapshot.
   ///
-  /// @param slice the group's place among the parts
-  static LogReader.Stretch read(BlockParts spool, int slice, long after) {
+  /// @param part where the group's is among these
+  static LogReader.Stretch read(BlockParts spool, int part, int group, long after) {
     var shared = new WireReader(spool.shared());
-    var own = new WireReader(spool.slices()[slice]);
+    WireReader own = find(group, new WireReader(spool.slices()[part]));
     shared.expectVersion("a spool", VERSION);
     Slot first = Slot.read(shared);
     for (; first.snapshot() <= after; first = first.next()) {
@@ -71,6 +81,17 @@ final class SpoolFormat {
       slices.add(next(shared, own));
     }
     return new LogReader.Stretch(first, slices);
+  }
+
+  private static WireReader find(int group, WireReader part) {
+    while (true) {
+      check(part.hasMore(), "a spool lacks a group");
+      int kept = part.readInt();
+      byte[] slices = part.readBytes();
+      if (kept == group) {
+        return new WireReader(slices);
+      }
+    }
   }
 
   private static byte[] next(WireReader shared, WireReader own) {

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -27,6 +27,8 @@ final class SpoolWriter {
   /// No further spool is begun after this, so that the next order can go to another node.
   private static final Duration TURN = Duration.ofSeconds(5);
 
+  private record Band(Bands bands, int number) {}
+
   /// A spool, and the last snapshot in it.
   private record Gathered(BlockParts spool, long through) {}
 
@@ -35,7 +37,7 @@ final class SpoolWriter {
   private final BandReader reader;
   private final BlockPlacer placer;
   private final BlockPlacer reservePlacer;
-  private final Bands bands;
+  private final Bands founding;
 
   SpoolWriter(Host host, ManifestClient manifest, BandReader reader) {
     this.host = host;
@@ -43,7 +45,7 @@ final class SpoolWriter {
     this.reader = reader;
     placer = new BlockPlacer(host, manifest, LogNode.PUT);
     reservePlacer = new BlockPlacer(host, manifest, LogNode.PUT_IN_RESERVE);
-    bands = Bands.of(host.config());
+    founding = Bands.of(host.config());
   }
 
   void write(SpoolOrder order, Deadline deadline) {
@@ -68,11 +70,16 @@ final class SpoolWriter {
     try {
       return placer.store(id, spool, deadline);
     } catch (Refusal refusal) {
-      if (refusal.reason() != Reason.OVERLOADED || order.groups().size() == bands.groups()) {
+      if (refusal.reason() != Reason.OVERLOADED || hasAWholeSet(order)) {
         throw refusal;
       }
       return reservePlacer.store(id, spool, deadline);
     }
+  }
+
+  private boolean hasAWholeSet(SpoolOrder order) {
+    return manifest.layout().sets().all().stream()
+        .anyMatch(set -> order.groups().stream().filter(set::has).count() == set.size());
   }
 
   /// As much as one reply to a replica should carry, or one block if that has more.
@@ -101,7 +108,7 @@ final class SpoolWriter {
 
   private Gathered join(Slot first, List<BlockParts> blocks, SpoolOrder order) {
     return new Gathered(
-        SpoolFormat.write(first, blocks, order.groups(), bands.groups()),
+        SpoolFormat.write(first, blocks, order.groups(), founding.groups()),
         first.snapshot() + blocks.size() - 1);
   }
 
@@ -117,24 +124,31 @@ final class SpoolWriter {
 
   /// The parts of a page's first blocks, with only these groups' slices.
   private List<BlockParts> read(BlockPage page, List<Integer> groups, Deadline deadline) {
-    List<Integer> needed = groups.stream().map(bands::bandOf).distinct().toList();
-    long limit = SliceServer.REPLY_BYTES * bands.count() / needed.size();
+    List<Band> bands = groups.stream().map(this::bandOf).toList();
+    List<Band> needed = bands.stream().distinct().toList();
+    double share = needed.stream().mapToDouble(band -> 1.0 / band.bands.count()).sum();
+    long limit = Math.round(SliceServer.REPLY_BYTES / share);
     List<Block> blocks = page.unbroken(Math.min(SliceServer.MAX_SPAN_BYTES, limit));
-    var byBand = new TreeMap<Integer, List<CompletableFuture<BlockParts>>>();
-    needed.forEach(band -> byBand.put(band, reader.gather(blocks, band)));
+    var byBand = new HashMap<Band, List<CompletableFuture<BlockParts>>>();
+    needed.forEach(band -> byBand.put(band, reader.gather(blocks, band.bands, band.number)));
     var read = new ArrayList<BlockParts>();
     for (int i = 0; i < blocks.size(); i++) {
       byte[] shared = {};
       var slices = new ArrayList<byte[]>();
-      for (int group : groups) {
-        int band = bands.bandOf(group);
+      for (int at = 0; at < groups.size(); at++) {
+        Band band = bands.get(at);
         var coming = requireNonNull(byBand.get(band)).get(i);
         BlockParts parts = host.scheduler().get(coming, deadline, "a block's holders");
         shared = parts.shared();
-        slices.add(parts.slices()[group - bands.first(band)]);
+        slices.add(parts.slices()[band.bands.placeOf(groups.get(at))]);
       }
       read.add(new BlockParts(shared, slices.toArray(byte[][]::new)));
     }
     return read;
+  }
+
+  private Band bandOf(int group) {
+    Bands bands = founding.forSetOf(group, manifest.layout());
+    return new Band(bands, bands.bandOf(group));
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reach.api.RegroupingStatus;
 import reach.cluster.Role;
 
 /// The cluster as its nodes described it after the request arrived.
@@ -17,6 +18,9 @@ import reach.cluster.Role;
 /// @param unservable why batches are refused, if they are: they could never be served
 /// @param warnings what an operator should know, though it does not make the cluster unhealthy
 /// @param level its [reach.wire.FormatLevel]; absent before 0.7.0
+/// @param groups how many answer for the newest snapshot. Below format level 9 the leader leaves it
+///   to the gateway.
+/// @param regrouping absent unless one is under way, or the last has failed
 public record ClusterStatus(
     boolean healthy,
     String leader,
@@ -30,12 +34,21 @@ public record ClusterStatus(
     List<Node> nodes,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String unservable,
     List<String> warnings,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer level) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer level,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer groups,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RegroupingStatus regrouping) {
+
   /// The call that the catalog's leader answers with a status.
   public static final String METHOD = "control.status";
 
   /// How the warning of an unfinished restore begins, in every release.
   public static final String RESTORING = "The cluster is being restored";
+
+  /// How the warning begins of the groups from before a regrouping.
+  public static final String KEPT_FOR_PINS = "Pins keep the groups from before a regrouping";
+
+  /// How the warning begins that names the load which holds up a regrouping.
+  public static final String AWAITS_A_LOAD = "The regrouping waits for an open load";
 
   /// How the warning begins that names segments, which may be any team's.
   public static final String DOUBTED = "Copies differed in these segments";
@@ -43,6 +56,58 @@ public record ClusterStatus(
   public ClusterStatus {
     // A 0.3.0 cluster sends none.
     warnings = Objects.requireNonNullElse(warnings, List.of());
+  }
+
+  /// With no word of groups.
+  public ClusterStatus(
+      boolean healthy,
+      String leader,
+      long snapshot,
+      long truncated,
+      long logBytes,
+      int missingBlockCopies,
+      int missingGroupCopies,
+      int movingGroups,
+      List<String> unavailableShards,
+      List<Node> nodes,
+      @Nullable String unservable,
+      List<String> warnings,
+      @Nullable Integer level) {
+    this(
+        healthy,
+        leader,
+        snapshot,
+        truncated,
+        logBytes,
+        missingBlockCopies,
+        missingGroupCopies,
+        movingGroups,
+        unavailableShards,
+        nodes,
+        unservable,
+        warnings,
+        level,
+        null,
+        null);
+  }
+
+  public ClusterStatus withGroups(int serving, @Nullable RegroupingStatus progress) {
+    return new ClusterStatus(
+        healthy,
+        leader,
+        snapshot,
+        truncated,
+        logBytes,
+        missingBlockCopies,
+        missingGroupCopies,
+        movingGroups,
+        unavailableShards,
+        nodes,
+        unservable,
+        warnings,
+        level,
+        serving,
+        progress);
   }
 
   public ClusterStatus withWarnings(List<String> more) {
@@ -68,7 +133,9 @@ public record ClusterStatus(
         nodes,
         unservable,
         changed,
-        level);
+        level,
+        groups,
+        regrouping);
   }
 
   /// Whether a restore has begun and not ended. The nodes may be healthy all the same.

@@ -373,6 +373,27 @@ public sealed interface Command {
   /// makes a [Skip]. A repeat does nothing.
   record RecordLoss(long era) implements Command {}
 
+  /// Begins a [Regrouping], unless the cluster has that many groups or is on its way to them. It
+  /// names the view that it was decided on. From format level 9 on, as are the next four.
+  record BeginRegrouping(long viewVersion, int groups) implements Command {}
+
+  /// Gives the regrouping to a set its base, in a snapshot with no new pairs.
+  record BuildGroups(int serial) implements Command {}
+
+  /// Has queries go to the set that was built, unless a boot or a placement has changed since
+  /// `epoch`.
+  record SwitchGroups(long epoch, int serial) implements Command {}
+
+  /// Drops a set that is being built. It is refused if that set serves already.
+  ///
+  /// @param failure why the cluster gives up; absent if an operator does
+  record CancelRegrouping(
+      int serial, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String failure)
+      implements Command {}
+
+  /// Drops a set that is [unused][GroupSets#unused].
+  record DropGroups(int serial) implements Command {}
+
   /// A group's next placement.
   record Move(int group, Placement placement) {}
 

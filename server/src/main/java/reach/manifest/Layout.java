@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import reach.cluster.GroupSet;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Quorum;
@@ -34,13 +35,15 @@ public final class Layout {
   private static final int DOMAINS_TO_SPARE_ONE = 3;
 
   private final List<Member> founders;
+  private final GroupSets foundingSets;
   private final View view;
   private final VoterSet voters;
   private final Map<String, Member> members = new LinkedHashMap<>();
   private final Map<Role, List<Member>> rings = new HashMap<>();
   private final Map<Role, Integer> domainCounts = new HashMap<>();
 
-  private Layout(List<Member> founders, View view) {
+  private Layout(List<Member> founders, GroupSets foundingSets, View view) {
+    this.foundingSets = foundingSets;
     this.founders = founders;
     this.view = view;
     voters = Objects.requireNonNullElseGet(view.voters(), () -> VoterSet.of(founders));
@@ -59,7 +62,8 @@ public final class Layout {
   /// The layout that a cluster starts with. The catalog's log is replayed on top of it, so it must
   /// never change for a given configuration.
   public static Layout first(NodeConfig config) {
-    var unplaced = new Layout(config.founders(), View.first(List.of()));
+    var unplaced =
+        new Layout(config.founders(), GroupSets.founding(config.sharding()), View.first(List.of()));
     return unplaced.with(View.first(unplaced.spread(config.sharding().groups())));
   }
 
@@ -94,7 +98,7 @@ public final class Layout {
   }
 
   public Layout with(View changed) {
-    return new Layout(founders, changed);
+    return new Layout(founders, foundingSets, changed);
   }
 
   public View view() {
@@ -131,8 +135,24 @@ public final class Layout {
     return view.draining().contains(name);
   }
 
+  public GroupSets sets() {
+    return Objects.requireNonNullElse(view.sets(), foundingSets);
+  }
+
+  /// Those of every set.
+  public IntStream groups() {
+    return sets().all().stream().flatMapToInt(GroupSet::groups);
+  }
+
+  /// Without those that are being built.
+  public IntStream servedGroups() {
+    return sets().served().stream().flatMapToInt(GroupSet::groups);
+  }
+
+  /// A group that this layout does not have is placed nowhere.
   public Placement placement(int group) {
-    return view.placements().get(group);
+    int place = sets().placeOf(group);
+    return place < 0 ? Placement.NOWHERE : view.placements().get(place);
   }
 
   /// The members of a role that are not draining, with neighbours in different failure domains as

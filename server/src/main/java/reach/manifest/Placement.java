@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public record Placement(
     List<String> holders, @Nullable String incoming, @Nullable String outgoing) {
 
+  public static final Placement NOWHERE = settled(List.of());
+
   public Placement {
     holders = List.copyOf(holders);
   }

@@ -15,13 +15,14 @@ import reach.wire.FormatLevel;
 /// @param version grows with every change
 /// @param joined the members added since the cluster was made
 /// @param draining the members that are to hold no data
-/// @param placements by group
+/// @param placements by group, set after set
 /// @param restore absent unless the cluster was filled from a backup
 /// @param lostEras those of the catalog's eras of which it is known to have lost commits
 /// @param undrainedIn the last version that ended a drain
 /// @param raisedTo see [#level]; absent at the first
 /// @param voters absent while they are the founders
 /// @param forgotten the nodes that are members no longer, or may never be
+/// @param sets absent until the first regrouping
 public record View(
     long version,
     List<Member> joined,
@@ -33,7 +34,8 @@ public record View(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long undrainedIn,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer raisedTo,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable VoterSet voters,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> forgotten) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> forgotten,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GroupSets sets) {
 
   /// For a cluster in which no drain has ended.
   public View(
@@ -55,7 +57,8 @@ public record View(
         null,
         null,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   public View {
@@ -128,6 +131,14 @@ public record View(
     return next(draft -> draft.forgotten = changed);
   }
 
+  public View withSets(GroupSets changed, List<Placement> theirs) {
+    return next(
+        draft -> {
+          draft.sets = changed;
+          draft.placements = theirs;
+        });
+  }
+
   private View next(Consumer<Draft> change) {
     return edited(version + 1, change);
   }
@@ -146,7 +157,8 @@ public record View(
         draft.undrainedIn,
         draft.raisedTo,
         draft.voters,
-        draft.forgotten);
+        draft.forgotten,
+        draft.sets);
   }
 
   /// A copy of the fields, to change some of them.
@@ -161,5 +173,6 @@ public record View(
     @Nullable Integer raisedTo = raisedTo();
     @Nullable VoterSet voters = voters();
     List<String> forgotten = forgotten();
+    @Nullable GroupSets sets = sets();
   }
 }

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import reach.base.Deadline;
+import reach.cluster.GroupSet;
+import reach.manifest.GroupSets;
 import reach.manifest.client.BootNumber;
 import reach.manifest.client.ManifestClient;
 import reach.store.Store;
@@ -46,14 +48,20 @@ final class CleanSnapshot {
     long bootBefore = boot.get();
     List<Replica> open = placed.stream().flatMap(group -> replicas.find(group).stream()).toList();
     long through = 0;
-    if (open.size() == placed.size()
-        && folders.countDurably(node.host().config().sharding().groups()) == open.size()) {
+    if (open.size() == placed.size() && folders.countDurably(this::hasExisted) == open.size()) {
       through = Long.MAX_VALUE;
       for (Replica replica : open) {
         through = Math.min(through, replica.store().use(Store::cleanThrough));
       }
     }
     finding = new Finding(bootBefore, viewVersion, through);
+  }
+
+  private boolean hasExisted(int group) {
+    GroupSets sets = node.manifest().layout().sets();
+    return GroupSet.serialOf(group) == 0
+        ? group < node.host().config().sharding().groups()
+        : GroupSet.serialOf(group) <= sets.lastSerial();
   }
 
   /// Never blocks.

@@ -76,7 +76,7 @@ final class Replica {
     this.node = node;
     this.group = group;
     scheduler = node.host().scheduler();
-    shards = node.host().config().sharding().describe(group);
+    shards = node.manifest().layout().sets().describe(group);
     store = new GuardedStore(opened, shards);
     retention = new MinimumRetention(scheduler.clock()::nanos);
     scrubs = new ScrubSchedule(scheduler, store, node.diskHealth());
@@ -199,6 +199,9 @@ final class Replica {
   }
 
   private Duration follow() throws IOException {
+    if (node.manifest().layout().sets().isRetired(group)) {
+      return POLL;
+    }
     long target = node.manifest().newest().get();
     if (applied < node.manifest().progress().truncated() && applied < askFloor()) {
       store.markUnusable(
@@ -234,7 +237,7 @@ final class Replica {
 
   private Duration spacing() {
     Layout layout = node.manifest().layout();
-    long replicas = (long) layout.copies(Role.SHARD) * node.host().config().sharding().groups();
+    long replicas = (long) layout.copies(Role.SHARD) * layout.view().placements().size();
     return SPACING_PER_REPLICA
         .multipliedBy(replicas)
         .dividedBy(Math.max(1, layout.ring(Role.SHARD).size()));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import reach.runtime.Disk;
 
@@ -14,7 +15,7 @@ import reach.runtime.Disk;
 /// has a [note][DoubtedSegments] is renamed to `kept-<group>-<serial>` where it would be deleted.
 public final class ReplicaFolders {
   private static final String ROOT = "shards";
-  private static final Pattern NAME = Pattern.compile("(\\d{1,5})-(\\d{1,9})");
+  private static final Pattern NAME = Pattern.compile("(\\d{1,9})-(\\d{1,9})");
   private static final String KEPT = "kept-";
   private static final String NOTE = ".json";
 
@@ -61,6 +62,11 @@ public final class ReplicaFolders {
     return root.resolve("restoring");
   }
 
+  /// Where a [ReplicaBuilder] works. It too keeps erasures from being reported as purged.
+  Path building() {
+    return root.resolve("building");
+  }
+
   /// Syncs a folder before its replica is opened. An earlier process may have died between a rename
   /// and its sync, and this one will report all that it finds as flushed.
   void makeDurable(Path folder) throws IOException {
@@ -70,17 +76,17 @@ public final class ReplicaFolders {
 
   /// How many folders there are that the node made, of any kind. A power loss cannot bring back one
   /// that is not counted. Other entries, such as a volume's `lost+found`, are not its to purge.
-  int countDurably(int groups) throws IOException {
+  int countDurably(IntPredicate groups) throws IOException {
     disk.createFolder(root);
     disk.sync(root);
     return (int) disk.list(root).stream().filter(name -> isOwn(name, groups)).count();
   }
 
-  private boolean isOwn(String name, int groups) {
+  private boolean isOwn(String name, IntPredicate groups) {
     var parts = NAME.matcher(name);
-    return (parts.matches() && Integer.parseInt(parts.group(1)) < groups)
+    return (parts.matches() && groups.test(Integer.parseInt(parts.group(1))))
         || isKept(name)
-        || List.of(staging(), restoring()).contains(root.resolve(name));
+        || List.of(staging(), restoring(), building()).contains(root.resolve(name));
   }
 
   private static boolean isKept(String name) {

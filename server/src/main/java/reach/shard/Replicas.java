@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Reason;
@@ -21,6 +22,7 @@ final class Replicas {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
   private final Host host;
+  private final IntFunction<String> shards;
   private final ConcurrentNavigableMap<Integer, Replica> byGroup = new ConcurrentSkipListMap<>();
   private final Map<Integer, Long> tooLarge = new ConcurrentSkipListMap<>();
   private final Map<Integer, Member> sounderPeers = new ConcurrentSkipListMap<>();
@@ -29,7 +31,9 @@ final class Replicas {
   private final AtomicBoolean outOfHeap = new AtomicBoolean();
   private boolean closed;
 
-  Replicas(Host host) {
+  /// @param shards names a group's shards
+  Replicas(Host host, IntFunction<String> shards) {
+    this.shards = shards;
     this.host = host;
     conversions = new Conversions(host);
     householdLimit = HeldHouseholds.limitOf(host);
@@ -76,7 +80,7 @@ final class Replicas {
       throw new Refusal(
           Reason.UNAVAILABLE,
           "%s is comparing its replica of %s with the other copies, all of which must be up"
-              .formatted(host.name(), host.config().sharding().describe(group)));
+              .formatted(host.name(), shards.apply(group)));
     }
     return replica;
   }
@@ -85,8 +89,7 @@ final class Replicas {
     String cause = conversions.state().description().map(what -> ", as it is " + what).orElse("");
     return new Refusal(
         Reason.UNAVAILABLE,
-        "%s has no whole replica of %s%s"
-            .formatted(host.name(), host.config().sharding().describe(group), cause));
+        "%s has no whole replica of %s%s".formatted(host.name(), shards.apply(group), cause));
   }
 
   List<Replica> working() {

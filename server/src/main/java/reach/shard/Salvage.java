@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.apache.commons.io.function.IOFunction;
@@ -96,6 +97,7 @@ final class Salvage {
   private record Try(List<Member> peers, Deadline restsUntil, boolean reopened) {}
 
   private final Host host;
+  private final IntFunction<String> describe;
   private final StoreOpener opener;
   private final ReplicaFolders folders;
 
@@ -107,7 +109,12 @@ final class Salvage {
 
   /// @param shardNodes with those that are drained
   Salvage(
-      Host host, StoreOpener opener, ReplicaFolders folders, Supplier<List<Member>> shardNodes) {
+      Host host,
+      StoreOpener opener,
+      ReplicaFolders folders,
+      Supplier<List<Member>> shardNodes,
+      IntFunction<String> describe) {
+    this.describe = describe;
     this.shardNodes = shardNodes;
     this.host = host;
     this.opener = opener;
@@ -289,7 +296,7 @@ final class Salvage {
       return false;
     }
     var donors = new Peers(group, List.copyOf(lacking), allAnswered);
-    String shards = host.config().sharding().describe(group);
+    String shards = describe.apply(group);
     boolean sound = false;
     try {
       if (opener.mend(folder, identity(group), donors)) {

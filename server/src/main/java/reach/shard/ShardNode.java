@@ -21,6 +21,7 @@ import reach.base.Refusal;
 import reach.cluster.NodeConfig;
 import reach.io.NodeHeap;
 import reach.log.LogReader;
+import reach.manifest.GroupSets;
 import reach.manifest.client.BootNumber;
 import reach.manifest.client.ManifestClient;
 import reach.question.GroupCall;
@@ -73,7 +74,7 @@ public final class ShardNode implements AutoCloseable {
   private ShardNode(Host host, ManifestClient manifest, BootNumber boot, StoreOpener opener) {
     this.host = host;
     this.manifest = manifest;
-    replicas = new Replicas(host);
+    replicas = new Replicas(host, group -> manifest.layout().sets().describe(group));
     diskHealth = new DiskHealth(host.scheduler());
     probe = DiskProbe.start(host, "shards");
     int cores = NodeHeap.usableCoresOf(host.scheduler().cores());
@@ -81,7 +82,8 @@ public final class ShardNode implements AutoCloseable {
     source = new ReplicaSource(host, replicas, lanes::takeEveryCore);
     queries = new QueryLoad(host.scheduler(), lanes::takeEveryCore);
     var routes =
-        new StreamRoutes(host.config().sharding().groups(), manifest, host.hedger(), host.name());
+        new StreamRoutes(
+            GroupSets.founding(host.config().sharding()), manifest, host.hedger(), host.name());
     stream = StepServer.start(routes, new StreamedReplicas(replicas, manifest.newest()));
     catchUp = host.meters().timer("reach.shard.snapshot.wait");
     queueing = host.meters().timer("reach.shard.query", "stage", "queue");
@@ -117,6 +119,7 @@ public final class ShardNode implements AutoCloseable {
     node.copies.serve();
     host.transport().serve(GroupTotals.METHOD, node::totals);
     node.source.serve();
+    ExportServer.serve(host, node.replicas, node.queries);
     node.manager.serve();
     host.transport().serve(GroupCall.METHOD, node::dispatch, QueryLanes.skippingLate(node::query));
     Gauge.builder("reach.shard.applied", node, ShardNode::applied)
@@ -172,7 +175,7 @@ public final class ShardNode implements AutoCloseable {
   private CompletableFuture<?> dispatch(byte[] message, Deadline deadline, Runnable query) {
     GroupCall call = GroupCall.read(message);
     int group = call.group();
-    require(group >= 0 && group < host.config().sharding().groups(), "no such group");
+    require(group >= 0, "no such group");
     Replica replica = replicas.requireSound(group);
     boolean background = call.background();
     long start = host.scheduler().clock().nanos();

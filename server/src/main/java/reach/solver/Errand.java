@@ -11,6 +11,7 @@ import java.util.function.Function;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.GroupSet;
 import reach.cluster.Section;
 import reach.plan.Shards;
 import reach.question.Reply;
@@ -18,7 +19,6 @@ import reach.question.Request;
 import reach.question.RequestSplitter;
 import reach.rpc.Refusals;
 import reach.runtime.Timing;
-import reach.sketch.Sharding;
 
 /// One request on its way to many groups. It knows which of them it is waiting for, so that a
 /// refusal names their shards. For one thread.
@@ -52,15 +52,15 @@ final class Errand {
   final Merging merging;
   final Deadline deadline;
   final long snapshot;
-  private final Sharding sharding;
+  private final GroupSet set;
   private final RequestSplitter request;
 
   /// Of the request, if every group gets the same.
   private final long digest;
 
-  Errand(Sharding sharding, byte[] request, Kind kind, Merging merging, Deadline deadline) {
-    this.sharding = sharding;
-    this.request = new RequestSplitter(request, sharding);
+  Errand(GroupSet set, byte[] request, Kind kind, Merging merging, Deadline deadline) {
+    this.set = set;
+    this.request = new RequestSplitter(request, set.sharding());
     this.kind = kind;
     this.merging = merging;
     this.deadline = deadline;
@@ -75,7 +75,7 @@ final class Errand {
 
   /// The request, listing only a section's own households.
   byte[] requestFor(Section section) {
-    return request.forGroups(section.first(), section.end());
+    return request.forGroups(section.first() - set.first(), section.end() - set.first());
   }
 
   private long digestFor(int group) {
@@ -147,10 +147,6 @@ final class Errand {
         ? refusal
         : new Refusal(
             refusal.reason().passedOn(),
-            "no answer from " + describe(section) + ": " + refusal.detail());
-  }
-
-  private String describe(Section section) {
-    return sharding.describe(section.first(), section.end());
+            "no answer from " + set.describe(section) + ": " + refusal.detail());
   }
 }

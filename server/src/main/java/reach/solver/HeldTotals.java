@@ -34,7 +34,7 @@ final class HeldTotals {
   /// The sum over all groups, unless two replicas differ. It refuses if a group has no answer.
   Optional<GroupTotals> agreed() {
     var sum = new GroupTotals(0, 0);
-    for (int group = 0; group < routes.sharding.groups(); group++) {
+    for (int group : routes.sets().at(snapshot).groups().toArray()) {
       Set<GroupTotals> answers = answersOf(group);
       if (answers.isEmpty()) {
         throw new Refusal(Reason.UNAVAILABLE, "no replica of group " + group + " answers");

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import reach.base.Deadline;
 import reach.base.Refusal;
+import reach.cluster.GroupSet;
 import reach.cluster.Section;
 import reach.question.Reply;
 import reach.question.Tally;
@@ -49,12 +50,11 @@ public final class Hub {
     in.expectVersion("a request to a hub", VERSION);
     Section section = new Section(in.readInt(), in.readInt());
     Errand.Kind kind = Errand.Kind.valueOf(in.readText());
-    require(
-        section.first() >= 0 && section.size() > 0 && section.end() <= routes.sharding.groups(),
-        "no such groups");
+    GroupSet set = routes.sets().of(section.first());
+    require(section.size() > 0 && set.has(section.end() - 1), "no such groups");
     byte[] request = in.readBytes();
     Merging merging = in.hasMore() ? Merging.valueOf(in.readText()) : Merging.NONE;
-    Errand errand = new Errand(routes.sharding, request, kind, merging, deadline);
+    Errand errand = new Errand(set, request, kind, merging, deadline);
 
     List<byte[]> replies = new ArrayList<>();
     Route.Receiver keep = (_, reply) -> replies.add(reply);

@@ -33,7 +33,8 @@ final class HubTable {
     place = Math.max(0, callers.indexOf(caller));
 
     Set<Member> holders = new HashSet<>();
-    IntStream.range(0, sections.getLast().end()).forEach(g -> holders.addAll(manifest.replicas(g)));
+    IntStream.range(sections.getFirst().first(), sections.getLast().end())
+        .forEach(g -> holders.addAll(manifest.replicas(g)));
     sections.forEach(_ -> spares.add(new ArrayList<>()));
     if (HOLDERS_PER_SPARE * (nodes.size() - holders.size()) >= holders.size()) {
       // By its place among all nodes, so that no spare changes section when another gets a replica.
@@ -41,6 +42,10 @@ final class HubTable {
           .filter(i -> !holders.contains(nodes.get(i)))
           .forEach(i -> spares.get(i % sections.size()).add(nodes.get(i)));
     }
+  }
+
+  List<Section> sections() {
+    return sections;
   }
 
   /// The group whose replicas can be a section's hubs.

@@ -57,7 +57,7 @@ public record PastReader(ManifestReader manifest, BiFunction<Long, Deadline, Gat
     return requireNonNull(sum.get());
   }
 
-  /// A slice for each group, without the households that are erased by now.
+  /// A slice for each group of the set that has them, without the households erased by now.
   public byte[][] slices(Question.PastPairs question, Deadline deadline) {
     return rounds
         .apply(manifest.head(deadline).snapshot(), deadline)

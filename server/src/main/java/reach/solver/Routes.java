@@ -10,8 +10,10 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Address;
+import reach.cluster.GroupSet;
 import reach.cluster.Member;
 import reach.cluster.Section;
+import reach.manifest.GroupSets;
 import reach.manifest.ManifestReader;
 import reach.question.GroupCall;
 import reach.rpc.Transport;
@@ -42,40 +44,43 @@ public final class Routes {
   /// silent replica is still left at once.
   private static final int BACKGROUND_WEIGHT = 100;
 
-  final Sharding sharding;
   final ManifestReader manifest;
   final Transport transport;
   final String self;
   private final Hedger hedger;
-  private final Section all;
-  private final List<Section> sections;
+  private final GroupSets founding;
   private final Affinity affinity;
 
-  private final LoadingCache<String, HubTable> hubs;
+  private final LoadingCache<GroupSet, HubTable> hubs;
 
+  /// @param sharding that of the founding set
   /// @param self this node's name
   public Routes(Sharding sharding, ManifestReader manifest, Hedger hedger, String self) {
-    this.sharding = sharding;
+    founding = GroupSets.founding(sharding);
     this.manifest = manifest;
     transport = hedger.transport();
     this.self = self;
     this.hedger = hedger;
     affinity = new Affinity(hedger.scheduler().clock());
-    all = new Section(0, sharding.groups());
-    sections = all.split(rootOf(all.size()));
+
     hubs =
         Caffeine.newBuilder()
             .expireAfterWrite(Timing.SPARES_TRUSTED)
-            .build(caller -> new HubTable(sections, manifest, caller));
+            .build(set -> new HubTable(set.section().split(rootOf(set.size())), manifest, self));
+  }
+
+  GroupSets sets() {
+    return manifest.groupSets(founding);
   }
 
   /// The nodes that this one normally calls in a round.
   public List<Address> firstHops() {
-    HubTable table = hubs.get(self);
+    GroupSet set = sets().serving();
+    HubTable table = hubs.get(set);
     Stream<List<Address>> hops =
-        isDirect()
-            ? all.groups().stream().map(group -> addresses(manifest.replicas(group.first())))
-            : sections.stream().map(section -> hubsOf(section, table));
+        isDirect(set)
+            ? set.groups().mapToObj(group -> addresses(manifest.replicas(group)))
+            : table.sections().stream().map(section -> hubsOf(section, table));
     return hops.flatMap(List::stream).distinct().toList();
   }
 
@@ -87,7 +92,7 @@ public final class Routes {
 
   /// Rounds to every group.
   Gather gather(long snapshot, Deadline deadline) {
-    return new Gather(sharding, this::toAll, snapshot, deadline);
+    return new Gather(sets(), this::toAll, snapshot, deadline);
   }
 
   Scheduler scheduler() {
@@ -95,13 +100,13 @@ public final class Routes {
   }
 
   StreamRoutes stream() {
-    return new StreamRoutes(sharding.groups(), manifest, hedger, self);
+    return new StreamRoutes(founding, manifest, hedger, self);
   }
 
-  private Route toAll(Errand.Kind kind) {
-    return isDirect()
-        ? directly(all, kind, group -> addresses(manifest.replicas(group)))
-        : throughHubs(kind);
+  private Route toAll(GroupSet set, Errand.Kind kind) {
+    return isDirect(set)
+        ? directly(set.section(), kind, group -> addresses(manifest.replicas(group)))
+        : throughHubs(hubs.get(set), kind);
   }
 
   /// For a hub, which refuses as soon as it finds a group out of its reach, since another may not.
@@ -116,13 +121,13 @@ public final class Routes {
       replicas.forEach(replica -> hedger.pingRarely(replica.rpc()));
       throw new Refusal(
           Reason.UNAVAILABLE,
-          "%s reaches no replica of %s".formatted(self, sharding.describe(group)));
+          "%s reaches no replica of %s".formatted(self, sets().describe(group)));
     }
     return addresses(replicas);
   }
 
-  private Route throughHubs(Errand.Kind kind) {
-    HubTable table = hubs.get(self);
+  private Route throughHubs(HubTable table, Errand.Kind kind) {
+    List<Section> sections = table.sections();
     Supplier<Cohort> cohort = cohorts(kind, sections.size(), HUB_WEIGHT * weightOf(kind));
     var timer = new RoundTimer(hedger.meters(), scheduler().clock(), "hubs", kind, sections.size());
     return new HubRoute(
@@ -139,9 +144,9 @@ public final class Routes {
         table.hasSpares());
   }
 
-  private boolean isDirect() {
-    return all.size() <= MAX_DIRECT
-        || (all.size() <= MAX_DIRECT_WITHOUT_SPARES && !hubs.get(self).hasSpares());
+  private boolean isDirect(GroupSet set) {
+    return set.size() <= MAX_DIRECT
+        || (set.size() <= MAX_DIRECT_WITHOUT_SPARES && !hubs.get(set).hasSpares());
   }
 
   private List<Address> hubsOf(Section section, HubTable table) {

@@ -62,7 +62,8 @@ final class SizeAudit implements Loop.Step {
     } catch (Refusal refusal) {
       LOG.debug("The sizes cannot be checked now: {}", refusal.detail());
     }
-    Duration rest = Timing.IDLE_PERIOD.plus(REST_PER_GROUP.multipliedBy(routes.sharding.groups()));
+    Duration rest =
+        Timing.IDLE_PERIOD.plus(REST_PER_GROUP.multipliedBy(routes.sets().serving().size()));
     return isInDoubt() ? rest.dividedBy(HASTE) : rest;
   }
 

@@ -40,7 +40,7 @@ public final class StepServer implements AutoCloseable {
   private byte[] answer(byte[] message, Deadline deadline) {
     StepRequest request = StepRequest.read(message);
     Groups section = request.section();
-    require(section.numbers().getLast() < routes.groups(), "no such groups");
+    var _ = routes.setOf(section);
     require(request.after() >= 0, "no such snapshot");
     Deadline hold = LongPoll.holdUntil(request.after(), request.wanted(), deadline);
     List<byte[]> steps = List.of();
@@ -76,7 +76,7 @@ public final class StepServer implements AutoCloseable {
           .close();
     }
     Groups section = request.section();
-    Shares shares = Shares.of(section, routes.groups());
+    Shares shares = Shares.of(section, routes.setOf(section).size());
     var feed =
         new Feed(
             routes.scheduler(),

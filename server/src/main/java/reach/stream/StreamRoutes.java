@@ -1,8 +1,11 @@
 package reach.stream;
 
+import static reach.base.Checks.require;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,8 +15,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import reach.base.Deadline;
 import reach.cluster.Address;
+import reach.cluster.GroupSet;
 import reach.cluster.Member;
 import reach.cluster.Section;
+import reach.manifest.GroupSets;
 import reach.manifest.ManifestReader;
 import reach.runtime.Hedger;
 import reach.runtime.LongPoll;
@@ -45,23 +50,27 @@ public final class StreamRoutes {
   /// @param spares the relays that come before a section's replicas
   private record Survey(List<Groups> sections, List<Member> spares, Deadline expires) {}
 
-  private final Section all;
+  private final GroupSets founding;
   private final ManifestReader manifest;
   private final Hedger hedger;
   private final String self;
-  private Survey survey;
+
+  /// By a set's serial.
+  private final Map<Integer, Survey> surveys = new HashMap<>();
 
   /// @param self this node's name
-  public StreamRoutes(int groups, ManifestReader manifest, Hedger hedger, String self) {
-    all = new Section(0, groups);
+  public StreamRoutes(GroupSets founding, ManifestReader manifest, Hedger hedger, String self) {
+    this.founding = founding;
     this.manifest = manifest;
     this.hedger = hedger;
     this.self = self;
-    survey = new Survey(List.of(), List.of(), hedger.scheduler().after(Duration.ZERO));
   }
 
-  int groups() {
-    return all.size();
+  /// It refuses unless this node knows the groups, and they are of one set.
+  GroupSet setOf(Groups section) {
+    GroupSet set = manifest.groupSets(founding).of(section.first());
+    require(set.has(section.numbers().getLast()), "no such groups");
+    return set;
   }
 
   Hedger hedger() {
@@ -74,7 +83,7 @@ public final class StreamRoutes {
 
   /// The parts that a solver merges.
   List<Groups> sections() {
-    return survey().sections;
+    return survey(manifest.groupSets(founding).serving()).sections;
   }
 
   /// Which of the possible servers this node prefers, as a solver.
@@ -115,7 +124,8 @@ public final class StreamRoutes {
     var servers = new ArrayList<>(manifest.replicas(group));
     Collections.rotate(servers, group + turn / section.size());
     if (section.size() > 1) {
-      Survey known = survey();
+      // A poll may outlast its set.
+      Survey known = survey(manifest.groupSets(founding).find(group).orElse(founding.serving()));
       List<Member> free = known.spares;
       int relay = turn * known.sections.size() + Math.max(0, known.sections.indexOf(section));
       if (relay < RELAYS_PER_SPARE * free.size()) {
@@ -133,19 +143,18 @@ public final class StreamRoutes {
         .toList();
   }
 
-  private synchronized Survey survey() {
-    if (survey.expires.passed()) {
-      survey = newSurvey(scheduler().after(Timing.SPARES_TRUSTED));
-    }
-    return survey;
+  private synchronized Survey survey(GroupSet set) {
+    surveys.values().removeIf(survey -> survey.expires.passed());
+    return surveys.computeIfAbsent(
+        set.serial(), _ -> newSurvey(set.section(), scheduler().after(Timing.SPARES_TRUSTED)));
   }
 
-  private Survey newSurvey(Deadline expires) {
+  private Survey newSurvey(Section all, Deadline expires) {
     if (all.size() <= MAX_DIRECT) {
       return new Survey(Groups.of(all).oneByOne(), List.of(), expires);
     }
     Map<Set<Member>, List<Integer>> byHolders = new LinkedHashMap<>();
-    for (int group = 0; group < all.size(); group++) {
+    for (int group = all.first(); group < all.end(); group++) {
       byHolders
           .computeIfAbsent(Set.copyOf(manifest.replicas(group)), _ -> new ArrayList<>())
           .add(group);

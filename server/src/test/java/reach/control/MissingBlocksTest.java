@@ -49,7 +49,7 @@ class MissingBlocksTest {
             Map.of("n0", BOOT, "n1", BOOT),
             new BlockPage(0, 2, blocks));
     var answers = Map.of("n0", report(missing, lacking), "n1", report(0, Set.of()));
-    return new Servability(new Observation(state, answers, 2), CONFIG.sharding(), false).obstacle();
+    return new Servability(new Observation(state, answers, 2), false).obstacle();
   }
 
   private static Heartbeat.Report report(int missing, Set<Long> lacking) {

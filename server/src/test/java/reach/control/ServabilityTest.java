@@ -114,7 +114,6 @@ class ServabilityTest {
             Layout.first(CONFIG),
             Map.of("n0", BOOT, "n1", BOOT, "n2", BOOT),
             new BlockPage(10, 20, Collections.nCopies(10, block)));
-    return new Servability(new Observation(state, answers, 20), CONFIG.sharding(), shownBefore)
-        .obstacle();
+    return new Servability(new Observation(state, answers, 20), shownBefore).obstacle();
   }
 }

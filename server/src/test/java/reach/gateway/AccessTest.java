@@ -32,6 +32,8 @@ class AccessTest extends WithGateway {
           "POST /v1/init",
           "POST /v1/upgrade",
           "POST /v1/voters",
+          "POST /v1/regrouping",
+          "DELETE /v1/regrouping",
           "DELETE /v1/nodes/{name}",
           "GET /v1/erasures/{id}",
           "GET /v1/tokens",

@@ -104,6 +104,8 @@ class ClusterStatesTest extends WithStores {
         new Call(Work.OPERATES, "DELETE /v1/nodes/{name}/drain"),
         new Call(Work.OPERATES, "GET /v1/tokens"),
         new Call(Work.OPERATES, "GET /v1/voters"),
+        new Call(Work.READS_OR_SETS, "POST /v1/regrouping", "{'groups':1}", 409),
+        new Call(Work.READS_OR_SETS, "DELETE /v1/regrouping", "", 409),
         new Call(Work.OPERATES, "GET /v1/fence"),
         new Call(Work.OPERATES, "POST /v1/upgrade", "{}", 409),
         new Call(Work.OPERATES, "POST /v1/nodes/{name}/drain", "", 202),

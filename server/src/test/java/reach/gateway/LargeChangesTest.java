@@ -160,16 +160,16 @@ class LargeChangesTest extends WithGateway {
   @Test
   void aChangeThatRanOutOfTimeKeepsItsRoom() {
     leave(1_000);
-    var room = new DiskRoom(server.backend.manifest(), 1);
+    var room = new DiskRoom(server.backend.manifest());
     Supplier<Void> unanswered =
         () -> {
           throw new Refusal(Reason.UNAVAILABLE, "timed out");
         };
 
-    assertThatThrownBy(() -> room.reserve(1, 100, Deadline.after(Duration.ZERO), unanswered))
+    assertThatThrownBy(() -> room.reserve(1, 300, Deadline.after(Duration.ZERO), unanswered))
         .hasMessage("timed out");
 
-    assertThat(room.has(1, 100)).isFalse();
+    assertThat(room.has(1, 300)).isFalse();
   }
 
   private HttpResponse<String> erase(int households) {

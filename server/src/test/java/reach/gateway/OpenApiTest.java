@@ -54,6 +54,7 @@ class OpenApiTest extends WithGateway {
     assertDescribes(schema("ReachRequest"), Questions.REACH);
     assertDescribes(schema("SpecChange"), ControlRoutes.SPEC);
     assertDescribes(schema("VoterChange"), ControlRoutes.VOTER_CHANGE);
+    assertDescribes(schema("Regrouping"), ControlRoutes.REGROUPING);
     assertDescribes(schema("DigestChange"), DigestRoutes.SETTING);
     assertDescribes(schema("ExpiryRule"), ExpiryRoutes.RULE);
     assertDescribes(schema("ConfirmedDate"), ExpiryRoutes.DATE);

@@ -229,7 +229,7 @@ public final class TestGateway implements AutoCloseable, Queries {
                 this,
                 (question, deadline) -> dueCounts.due(question, deadline),
                 (parts, request, deadline) -> append(parts, request, () -> false, deadline),
-                new DiskRoom(manifest, config.sharding().groups(), restedNanos::get));
+                new DiskRoom(manifest, restedNanos::get));
     sweeper = startSweeper.get();
     backend =
         new Backend(

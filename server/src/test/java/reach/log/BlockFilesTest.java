@@ -21,6 +21,7 @@ import reach.base.Refusal;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.runtime.SystemDisk;
+import reach.sketch.Sharding;
 
 class BlockFilesTest {
   private static final BlockId ID = new BlockId(1_000, -2);
@@ -74,8 +75,11 @@ class BlockFilesTest {
   void aBlockOfEitherVersionIsRepairedToTheSameBytes(int sharedBytes) throws IOException {
     byte[] bytes = BlockFormat.encode(ID, new BlockParts(new byte[sharedBytes], SLICES));
     Files.write(file, bytes);
-    var read = new SliceRead(List.of(blockOf(bytes)), 0, 3);
-    assertThat(BlockFormat.encode(ID, read.parse(read.answer(files)).getFirst())).isEqualTo(bytes);
+    var read = new SliceRead(List.of(blockOf(bytes)), 3, 0, 3);
+    assertThat(
+            BlockFormat.encode(
+                ID, read.parse(read.answer(new BlockCutter(files, new Sharding(3, 3)))).getFirst()))
+        .isEqualTo(bytes);
   }
 
   @ParameterizedTest

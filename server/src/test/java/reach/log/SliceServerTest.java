@@ -113,6 +113,12 @@ class SliceServerTest {
     var tail = new TailCache(host.scheduler(), manifest);
     tail.extend(new BlockPage(0, BLOCKS, blocks));
     return new SliceServer(
-        host, manifest, tail, new BandReader(host, files, new BlockFetcher(host, manifest)));
+        host,
+        manifest,
+        tail,
+        new BandReader(
+            host,
+            new BlockCutter(files, host.config().sharding()),
+            new BlockFetcher(host, manifest)));
   }
 }

@@ -45,12 +45,12 @@ class DoubtedSegmentsTest {
     doubts.follow(12, List.of(new Change.Commit(1)));
     assertThat(afterARestart()).containsExactly("bikes");
     assertThat(kept.resolve("index")).hasContent("the loser");
-    assertThat(folders.countDurably(4)).isEqualTo(2);
+    assertThat(folders.countDurably(group -> group < 4)).isEqualTo(2);
 
     doubts.follow(13, List.of(new Change.Delete(new int[] {7})));
     assertThat(afterARestart()).isEmpty();
     assertThat(kept).doesNotExist();
-    assertThat(folders.countDurably(4)).isOne();
+    assertThat(folders.countDurably(group -> group < 4)).isOne();
   }
 
   @Test

@@ -162,7 +162,7 @@ class SalvageTest {
             return true;
           }
         };
-    Salvage salvage = new Salvage(hostOn(config.self()), asking, own, List::of);
+    Salvage salvage = new Salvage(hostOn(config.self()), asking, own, List::of, String::valueOf);
     assertThat(salvage.mend(0, own.current().get(0), List.of(peer))).isTrue();
   }
 
@@ -180,7 +180,7 @@ class SalvageTest {
   }
 
   private Salvage salvageOn(Member member, ReplicaFolders folders) {
-    return new Salvage(hostOn(member), stores, folders, () -> others);
+    return new Salvage(hostOn(member), stores, folders, () -> others, String::valueOf);
   }
 
   private Host hostOn(Member member) {

@@ -42,7 +42,20 @@ final class Cluster {
 
   /// The first `voters` nodes vote, the first `logs` keep blocks, the last `shards` keep replicas
   /// and the first `gateways` have clients. Nodes take turns in `domains` racks.
-  record Shape(int nodes, int voters, int logs, int shards, int gateways, int groups, int domains) {
+  record Shape(
+      int nodes,
+      int voters,
+      int logs,
+      int shards,
+      int gateways,
+      int groups,
+      int domains,
+      int allShards) {
+    /// With ten shards a group.
+    Shape(int nodes, int voters, int logs, int shards, int gateways, int groups, int domains) {
+      this(nodes, voters, logs, shards, gateways, groups, domains, 10 * groups);
+    }
+
     /// Any two nodes can be replaced.
     static final Shape SMALL = new Shape(7, 3, 5, 5, 2, 3, 7);
 
@@ -73,6 +86,10 @@ final class Cluster {
   final FakeRaft raft;
   final Clients clients;
   final List<SimNode> nodes = new ArrayList<>();
+
+  /// Set if the cluster has real changes in place of numbered batches.
+  PairWorkload pairs;
+
   private final Shape shape;
   private final List<Member> founders;
   private final List<Invariant> invariants;
@@ -123,7 +140,7 @@ final class Cluster {
   }
 
   private NodeConfig config(Member self) {
-    var sharding = new Sharding(10 * shape.groups(), shape.groups());
+    var sharding = new Sharding(shape.allShards(), shape.groups());
     return new NodeConfig(
         "sim",
         self,
@@ -147,6 +164,11 @@ final class Cluster {
 
   int groups() {
     return shape.groups();
+  }
+
+  /// The same as the first [#groups], unless the cluster has been regrouped.
+  int[] servedGroups() {
+    return raft.truth.layout().servedGroups().toArray();
   }
 
   SimNode node(String name) {

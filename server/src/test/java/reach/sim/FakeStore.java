@@ -52,8 +52,8 @@ class FakeStore implements Store {
   private final Disk disk;
   private final Path folder;
   private final String identity;
-  private final List<byte[]> slices = new ArrayList<>();
-  private final List<Slot> slots = new ArrayList<>();
+  final List<byte[]> slices = new ArrayList<>();
+  final List<Slot> slots = new ArrayList<>();
   private final List<Path> files = new ArrayList<>();
   BooleanSupplier mergesFail = () -> false;
   LongSupplier householdsPerSlice = () -> 0;
@@ -72,7 +72,7 @@ class FakeStore implements Store {
 
   IntConsumer applying = _ -> {};
   private int flushedSlices;
-  private long horizon;
+  long horizon;
   private int pins;
   private boolean compacting;
   private boolean closed;

@@ -173,7 +173,7 @@ final class Invariants {
             .forEach(block -> checkSpread(Role.LOG, cluster.named(block.holders()), block));
       }
       if (after.truncated() > before.truncated()) {
-        for (int group = 0; group < cluster.groups(); group++) {
+        for (int group : cluster.servedGroups()) {
           checkSpread(Role.SHARD, cluster.holders(group), "group " + group);
         }
       }
@@ -225,7 +225,7 @@ final class Invariants {
       if (after.truncated() == before.truncated() && after.keptAfter() == before.keptAfter()) {
         return;
       }
-      for (int group = 0; group < cluster.groups(); group++) {
+      for (int group : cluster.servedGroups()) {
         long floor = cluster.raft.truth.state().floor(group);
         long earlier = floors.getOrDefault(group, 0L);
         floors.put(group, floor);
@@ -266,7 +266,7 @@ final class Invariants {
           continue;
         }
         check(node.isAlive(), "healthy with a dead node", node);
-        for (int group = 0; group < cluster.groups(); group++) {
+        for (int group : cluster.servedGroups()) {
           check(
               !cluster.holders(group).contains(node)
                   || node.harmedSinceStart

@@ -59,10 +59,14 @@ final class Nemesis {
   }
 
   static void run(Cluster cluster) {
-    var nemesis = new Nemesis(cluster);
-    nemesis.strike(0);
-    nemesis.heal();
+    strikeAndHeal(cluster, 0);
     cluster.demandProgress();
+  }
+
+  static void strikeAndHeal(Cluster cluster, long sinceNanos) {
+    var nemesis = new Nemesis(cluster);
+    nemesis.strike(sinceNanos);
+    nemesis.heal();
   }
 
   /// The same while one replica stays away and no copy gets anywhere, so that spools are written

@@ -29,6 +29,22 @@ final class Operator {
         });
   }
 
+  static void regroup(Cluster cluster, int groups) {
+    cluster.onGateway(
+        gateway -> {
+          new Administration(gateway.manifest).regroup(groups, gateway.process.after(TIMEOUT));
+          return groups;
+        });
+  }
+
+  static void cancelRegrouping(Cluster cluster) {
+    cluster.onGateway(
+        gateway -> {
+          new Administration(gateway.manifest).cancelRegrouping(gateway.process.after(TIMEOUT));
+          return gateway;
+        });
+  }
+
   static ManifestReader.ActiveSpec rollOut(Cluster cluster, long seed) {
     var usual = SketchSpec.DEFAULT;
     var spec =

@@ -155,7 +155,10 @@ final class SimNode {
                   if (openTime.isPositive()) {
                     booted.pause(openTime);
                   }
-                  FakeStore store = cluster.bug.store(disk, folder, identity);
+                  FakeStore store =
+                      cluster.pairs == null
+                          ? cluster.bug.store(disk, folder, identity)
+                          : new PairStore(disk, folder, identity);
                   store.mergesFail = () -> unmergeable.contains(folder);
                   store.loads = loads;
                   store.givesDigests = () -> givesDigests;
@@ -198,8 +201,13 @@ final class SimNode {
     if (member.has(Role.GATEWAY)) {
       NameLookup.serve(host, segment -> "segment " + segment);
       writer = new BlockWriter(host, manifest);
-      solver = new SimSolver(cluster, this);
-      cluster.clients.startOn(this);
+      if (cluster.pairs == null) {
+        solver = new SimSolver(cluster, this);
+        cluster.clients.startOn(this);
+      } else {
+        solver = null;
+        cluster.pairs.startOn(this);
+      }
     }
   }
 

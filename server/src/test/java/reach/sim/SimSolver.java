@@ -35,7 +35,10 @@ final class SimSolver implements Follower.State {
     process = gateway.process;
     var routes =
         new StreamRoutes(
-            cluster.groups(), gateway.manifest, gateway.host.hedger(), gateway.member.name());
+            gateway.manifest.layout().sets(),
+            gateway.manifest,
+            gateway.host.hedger(),
+            gateway.member.name());
     if (!gateway.member.has(Role.SHARD)) {
       StepServer.start(routes, LocalReplicas.NONE);
     }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import reach.base.Clock;
 import reach.base.Deadline;
+import reach.cluster.GroupSet;
 import reach.cluster.Section;
 import reach.question.Request;
 import reach.sketch.Sharding;
@@ -38,7 +39,7 @@ class HubRouteTest {
             /* merges= */ false);
     var errand =
         new Errand(
-            new Sharding(2, 2),
+            GroupSet.founding(new Sharding(2, 2)),
             new Request(1, List.of()).toBytes(),
             Errand.Kind.SUMS,
             Merging.NONE,

@@ -15,12 +15,14 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.manifest.GroupSets;
 import reach.manifest.ManifestReader;
 import reach.question.Step;
 import reach.question.Tally;
 import reach.rpc.LocalNetwork;
 import reach.runtime.Hedgers;
 import reach.runtime.Watermark;
+import reach.sketch.Sharding;
 
 /// Three nodes hold all twelve groups. In snapshot 1, each group gives segment 0 a power of two.
 class RelayTest implements ManifestReader {
@@ -126,7 +128,11 @@ class RelayTest implements ManifestReader {
   }
 
   private StreamRoutes routesOf(Member node) {
-    return new StreamRoutes(GROUPS, this, Hedgers.over(network.join(node.rpc())), node.name());
+    return new StreamRoutes(
+        GroupSets.founding(new Sharding(GROUPS, GROUPS)),
+        this,
+        Hedgers.over(network.join(node.rpc())),
+        node.name());
   }
 
   @Override

@@ -160,6 +160,23 @@ public interface Store extends AutoCloseable {
   /// The households that were erased at or before a snapshot that can be read.
   Households erased(long snapshot) throws IOException;
 
+  /// A page of a snapshot that [#read] accepts, for a group of another sharding.
+  default Export.Page export(Export asked) throws IOException {
+    throw new UnsupportedOperationException("this kind of store exports nothing");
+  }
+
+  /// Makes all that has been applied the state of a later snapshot, before which none can be read.
+  /// So a store is filled with [exports][#export] under numbers that mean nothing.
+  default void beginAt(long snapshot, long era) {
+    throw new UnsupportedOperationException("this kind of store imports nothing");
+  }
+
+  /// Of a snapshot's sizes, population, erasures and details. Those of all groups have the same
+  /// sum, whatever the sharding.
+  default long checksum(long snapshot) throws IOException {
+    throw new UnsupportedOperationException("this kind of store has no checksum");
+  }
+
   /// No file holds a pair of a household that was erased at or before this snapshot.
   long cleanThrough();
 

@@ -192,7 +192,12 @@ public final class Harness {
       @Option(
               names = "--expiry",
               description = "Adds pairs that expire, and moves the nodes' dates.")
-          boolean expiry)
+          boolean expiry,
+      @Option(
+              names = "--regroup",
+              split = ",",
+              description = "Keeps changing the groups to these numbers, in turn.")
+          @Nullable List<Integer> regroup)
       throws Exception {
     Files.createDirectory(dir);
     Path file = dir.resolve("history.jsonl");
@@ -240,6 +245,9 @@ public final class Harness {
                   nemesis.deliverRaftLate();
                 }
               });
+      if (regroup != null) {
+        script = new RegroupWorkload(cluster, regroup, load.seed).around(script);
+      }
       load.record(
           cluster.http(),
           cluster.urls(),

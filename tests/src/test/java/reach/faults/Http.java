@@ -112,6 +112,10 @@ final class Http implements AutoCloseable {
     return call(posting(url, "application/json", JSON.writeValueAsString(body)), PATIENCE);
   }
 
+  Reply delete(String url) throws InterruptedException {
+    return call(request(url).DELETE().build(), PATIENCE);
+  }
+
   Reply snapshot(String url) throws InterruptedException {
     return call(request(url + "/v1/snapshot").build(), PATIENCE);
   }

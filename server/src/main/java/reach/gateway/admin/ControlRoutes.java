@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import reach.api.RegroupingStatus;
 import reach.api.Voters;
 import reach.api.When;
 import reach.base.Deadline;
@@ -16,6 +17,7 @@ import reach.cluster.Member;
 import reach.cluster.VoterSet;
 import reach.expiry.VotedDate;
 import reach.gateway.change.BatchOptions;
+import reach.gateway.change.ChangeIds;
 import reach.gateway.change.Idempotency;
 import reach.gateway.http.Backend;
 import reach.gateway.http.ClusterName;
@@ -31,6 +33,7 @@ import reach.manifest.ClusterStatus;
 import reach.manifest.ManifestReader;
 import reach.manifest.client.Administration;
 import reach.runtime.Timing;
+import reach.sketch.Sharding;
 import reach.sketch.SketchSpec;
 
 /// Serves the endpoints that the catalog answers: snapshots, specs, tokens and nodes.
@@ -61,6 +64,9 @@ public record ControlRoutes(Backend backend, ClusterName cluster) {
 
   public static final Fields VOTER_CHANGE =
       new Fields(Map.of("add", new Text(), "remove", new Text()));
+
+  public static final Fields REGROUPING =
+      new Fields(Map.of("groups", new Whole(1, Sharding.MAX_SHARDS)));
 
   record Upgraded(long level, long snapshot) {}
 
@@ -144,6 +150,20 @@ public record ControlRoutes(Backend backend, ClusterName cluster) {
         idempotency, 202, admin -> admin.changeVoters(add, remove, exchange.deadline()));
   }
 
+  public Reply regroup(Exchange exchange) throws IOException {
+    var idempotency = new Idempotency(exchange, backend);
+    JsonBody body = idempotency.readJson(REGROUPING);
+    body.require("groups");
+    int groups = (int) body.whole("groups", 0);
+    return changeMembers(idempotency, 202, admin -> admin.regroup(groups, exchange.deadline()));
+  }
+
+  public Reply cancelRegrouping(Exchange exchange) throws IOException {
+    var idempotency = new Idempotency(exchange, backend);
+    idempotency.skipBody();
+    return changeMembers(idempotency, 200, admin -> admin.cancelRegrouping(exchange.deadline()));
+  }
+
   public Reply forget(Exchange exchange) throws IOException {
     String name = exchange.context().pathParam("name");
     var idempotency = new Idempotency(exchange, backend, UNJOINED);
@@ -197,6 +217,18 @@ public record ControlRoutes(Backend backend, ClusterName cluster) {
 
   public Reply status(Exchange exchange) {
     ClusterStatus status = administration().status(exchange.deadline());
+    if (status.groups() == null) {
+      status = status.withGroups(backend.manifest().layout().sets().serving().size(), null);
+    }
+    RegroupingStatus regrouping = status.regrouping();
+    if (regrouping != null && regrouping.awaitedLoad() != null && exchange.caller().isOperator()) {
+      String id = ChangeIds.ofLoads(cluster).idOf(regrouping.awaitedLoad());
+      status =
+          status.withWarnings(
+              List.of(
+                  "%s. If its sender has gone, abandon it: DELETE /v1/loads/%s"
+                      .formatted(ClusterStatus.AWAITS_A_LOAD, id)));
+    }
     if (!exchange.caller().scope().equals(Scope.ALL)) {
       status = status.namingNoSegments();
     }

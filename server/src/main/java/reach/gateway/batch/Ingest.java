@@ -399,7 +399,8 @@ public final class Ingest {
       int rows,
       @Nullable LocalDate day) {
     RoaringBitmap segments = pairs.segments();
-    new ChangeSize(segments.getLongCardinality(), pairs.size(), sharding).check("the load");
+    new ChangeSize(segments.getLongCardinality(), pairs.size(), backend.largestGroups())
+        .check("the load");
     byte[] shared = SliceFormat.write(new Change.Declare(load, segments.toArray()));
     return new Sliced(
         new BlockParts(shared, pairs.slices(sharding, load)),

@@ -11,7 +11,6 @@ import reach.base.Refusal;
 import reach.gateway.http.Backend;
 import reach.log.Saved;
 import reach.manifest.client.DiskRoom;
-import reach.sketch.Sharding;
 
 /// Has a gateway's large commits and deletions take turns, each after the shards have applied the
 /// last. They are a few bytes in the log, so no window holds them back, and a plan would otherwise
@@ -21,19 +20,19 @@ public final class LargeChanges {
   private static final int LIMIT_SHARE = 40;
 
   private final Backend backend;
-  private final long fewestPairs;
+
   private final DiskRoom room;
   private final Semaphore turn = new Semaphore(1, true);
 
-  public LargeChanges(Backend backend, Sharding sharding) {
+  public LargeChanges(Backend backend) {
     this.backend = backend;
-    room = new DiskRoom(backend.manifest(), sharding.groups());
-    fewestPairs = ChangeSize.maxPairs(sharding) / LIMIT_SHARE;
+    room = new DiskRoom(backend.manifest());
   }
 
   /// Saves a change in its turn. It refuses as `OVERLOADED` while a third of the time is left.
   public Saved inTurn(
       ChangeSize size, Idempotency idempotency, Deadline deadline, Supplier<Saved> save) {
+    long fewestPairs = ChangeSize.maxPairs(size.sharding()) / LIMIT_SHARE;
     // One that was overtaken has had its turn, and other changes now wait for it.
     if (size.pairs() < fewestPairs || idempotency.wasOvertaken()) {
       return room.reserve(size.segments(), size.pairs(), deadline, save);

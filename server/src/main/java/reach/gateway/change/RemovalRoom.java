@@ -26,12 +26,12 @@ public final class RemovalRoom {
   private static final Duration MEASURING_TIME = Duration.ofSeconds(2);
 
   private final Backend backend;
-  private final int groups;
+
   private final DiskRoom room;
 
-  public RemovalRoom(Backend backend, int groups, DiskRoom room) {
+  public RemovalRoom(Backend backend, DiskRoom room) {
     this.backend = backend;
-    this.groups = groups;
+
     this.room = room;
   }
 
@@ -47,11 +47,15 @@ public final class RemovalRoom {
       return save.get();
     }
     long pairs = likelyPairsOf(households, deadline.atMost(MEASURING_TIME));
-    return pairs <= groups * FEW_PAIRS_A_GROUP ? save.get() : admit(request, pairs, deadline, save);
+    return pairs <= backend.largestGroups().groups() * FEW_PAIRS_A_GROUP
+        ? save.get()
+        : admit(request, pairs, deadline, save);
   }
 
   private long likelyPairsOf(int households, Deadline deadline) {
-    long all = groups * backend.manifest().room().map(Bulletin.Room::largestGroup).orElse(0L);
+    long all =
+        backend.largestGroups().groups()
+            * backend.manifest().room().map(Bulletin.Room::largestGroup).orElse(0L);
     var segments = RoaringBitmap.bitmapOfRange(0, backend.dictionary().names().size());
     try {
       double share = (double) households / Math.max(households, all);

@@ -13,6 +13,7 @@ import reach.manifest.BackupPlaces;
 import reach.manifest.ChangeRequest;
 import reach.manifest.client.ManifestClient;
 import reach.names.Dictionary;
+import reach.sketch.Sharding;
 import reach.solver.CatchUp;
 import reach.solver.PastReader;
 import reach.solver.Queries;
@@ -62,5 +63,10 @@ public record Backend(
   public interface Blocks {
     Saved append(
         BlockParts parts, ChangeRequest request, BooleanSupplier senderHasGone, Deadline deadline);
+  }
+
+  /// The sharding that the limits on changes go by.
+  public Sharding largestGroups() {
+    return manifest.layout().sets().coarsest();
   }
 }

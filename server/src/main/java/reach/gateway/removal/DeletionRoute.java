@@ -75,7 +75,9 @@ public record DeletionRoute(Backend backend, Sharding sharding, LargeChanges lar
   /// How many pairs the segments have. It refuses too many.
   private ChangeSize measure(ChosenSegments chosen, Deadline deadline) {
     SizeQuery.Total total = backend.queries().total(chosen.numbers(), deadline);
-    var size = new ChangeSize(total.present().getLongCardinality(), total.pairs(), sharding);
+    var size =
+        new ChangeSize(
+            total.present().getLongCardinality(), total.pairs(), backend.largestGroups());
     size.check("the deletion");
     return size;
   }

@@ -75,7 +75,9 @@ public record ExpiryRoutes(Backend backend, Sharding sharding, DiskRoom room) {
 
   private boolean fit(RoaringBitmap segments, Deadline deadline) {
     SizeQuery.Total total = backend.queries().total(segments, deadline);
-    var size = new ChangeSize(total.present().getLongCardinality(), total.pairs(), sharding);
+    var size =
+        new ChangeSize(
+            total.present().getLongCardinality(), total.pairs(), backend.largestGroups());
     boolean fits = size.fits() && room.has(size.segments(), size.pairs());
     if (fits) {
       room.take(size.segments(), size.pairs());

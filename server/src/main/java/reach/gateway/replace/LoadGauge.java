@@ -24,7 +24,6 @@ import reach.manifest.LoadContents;
 import reach.plan.Names;
 import reach.plan.SizeQuery;
 import reach.question.Tally;
-import reach.sketch.Sharding;
 
 /// Measures what the commit of an open load would do.
 final class LoadGauge {
@@ -35,7 +34,7 @@ final class LoadGauge {
   private record Version(String load, long segments, Expiry.Terms terms, long lastErasure) {}
 
   private final Backend backend;
-  private final Sharding sharding;
+
   private final ChangeIds ids;
 
   /// Adds wait for a commit that they have overtaken, and so should not wait for its count too.
@@ -45,9 +44,9 @@ final class LoadGauge {
           .weigher((Version _, Tally count) -> ENTRY_BYTES + count.bytes())
           .build();
 
-  LoadGauge(Backend backend, Sharding sharding, ChangeIds ids) {
+  LoadGauge(Backend backend, ChangeIds ids) {
     this.backend = backend;
-    this.sharding = sharding;
+
     this.ids = ids;
   }
 
@@ -60,7 +59,9 @@ final class LoadGauge {
     long emptied = RoaringBitmap.andNotCardinality(old.present(), named);
     var size =
         new ChangeSize(
-            named.getLongCardinality() + emptied, old.pairs() + contents.rows(), sharding);
+            named.getLongCardinality() + emptied,
+            old.pairs() + contents.rows(),
+            backend.largestGroups());
     return new LoadSize(
         contents.rows(),
         contents.distinctPairs(),

@@ -57,7 +57,7 @@ public record LoadRoutes(
   private static final int SEGMENT_BITS = 20;
 
   public LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, ChangeIds ids) {
-    this(backend, sharding, large, ids, new LoadGauge(backend, sharding, ids));
+    this(backend, sharding, large, ids, new LoadGauge(backend, ids));
   }
 
   public Reply open(Exchange exchange) throws IOException {
@@ -72,7 +72,7 @@ public record LoadRoutes(
         new OpenLoad(
             exchange.caller().signed(ids.idOf(saved.snapshot())),
             saved.snapshot(),
-            ChangeSize.maxPairs(sharding)));
+            ChangeSize.maxPairs(backend.largestGroups())));
   }
 
   public Reply measure(Exchange exchange) {
@@ -210,7 +210,8 @@ public record LoadRoutes(
   }
 
   private ChangeSize changeOf(LoadSize size) {
-    return new ChangeSize(size.segments() + size.segmentsEmptied(), size.pairs(), sharding);
+    return new ChangeSize(
+        size.segments() + size.segmentsEmptied(), size.pairs(), backend.largestGroups());
   }
 
   private void check(LoadSize size, boolean allowShrink) {

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.change.Change;
+import reach.change.Resharding;
 import reach.change.SliceFormat;
 import reach.gateway.http.Backend;
 import reach.gateway.http.Exchange;
@@ -24,13 +25,14 @@ import reach.manifest.client.SendWindow;
 import reach.question.Question;
 import reach.runtime.Parallel;
 import reach.runtime.Timing;
+import reach.sketch.Sharding;
 
 /// The load that one revert fills with an earlier snapshot's pairs.
 ///
 /// The pairs go through the log like a producer's, so a replica needs no old snapshot to apply the
 /// revert, however late it does.
 record RevertLoad(
-    Backend backend, int groups, SendWindow window, Exchange exchange, RevertSteps steps) {
+    Backend backend, Sharding sharding, SendWindow window, Exchange exchange, RevertSteps steps) {
   /// One page is read while another is written.
   private static final int PAGES_AT_ONCE = 2;
 
@@ -49,7 +51,7 @@ record RevertLoad(
   /// Returns the load's number.
   long open(ChangeRequest opening) {
     long opened = madeAt(opening);
-    return opened > 0 ? opened : append(BlockParts.sharing(groups), opening).snapshot();
+    return opened > 0 ? opened : append(BlockParts.sharing(sharding.groups()), opening).snapshot();
   }
 
   /// Returns once the load has every page.
@@ -76,7 +78,7 @@ record RevertLoad(
         backend
             .blocks()
             .append(
-                BlockParts.sharing(groups, new Change.Abandon(load)),
+                BlockParts.sharing(sharding.groups(), new Change.Abandon(load)),
                 new ChangeRequest(null, new CloseLoad(load, Fate.ABANDONED)),
                 () -> false,
                 deadline);
@@ -111,7 +113,7 @@ record RevertLoad(
     var parts =
         new BlockParts(
             SliceFormat.write(new Change.Declare(load, segments)),
-            backend.past().slices(question, exchange.deadline()));
+            Resharding.of(backend.past().slices(question, exchange.deadline()), sharding));
     try (SendWindow.Permit permit =
         window.acquire(
             parts.bytes(), exchange.tokenName(), exchange::senderHasGone, exchange.deadline())) {

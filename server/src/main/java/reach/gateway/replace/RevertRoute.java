@@ -81,7 +81,7 @@ public final class RevertRoute {
     var order =
         new Order(body.whole("snapshot", 0), ChosenSegments.selectionIn(body, "revert"), knownOnly);
     var steps = new RevertSteps(backend.manifest(), order.snapshot, order.selection);
-    var load = new RevertLoad(backend, sharding.groups(), window, exchange, steps);
+    var load = new RevertLoad(backend, sharding, window, exchange, steps);
     Saved saved;
     try {
       saved = idempotency.settled(() -> revert(order, load, exchange, idempotency));
@@ -191,7 +191,9 @@ public final class RevertRoute {
     SizeQuery.Total now = backend.queries().total(segments, deadline);
     var size =
         new ChangeSize(
-            RoaringBitmap.orCardinality(restored, now.present()), rows + now.pairs(), sharding);
+            RoaringBitmap.orCardinality(restored, now.present()),
+            rows + now.pairs(),
+            backend.largestGroups());
     size.check("the revert");
     return new Work(pages, LoadContents.of(rows, restored), size);
   }

@@ -281,6 +281,34 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
     return status.newestLevel();
   }
 
+  /// Begins to change the number of groups. [#status] tells how far that has come.
+  public void regroup(int groups, Deadline deadline) {
+    manifest.retrying(
+        deadline,
+        Reason.STALE,
+        () -> {
+          long decidedOn = layoutToRegroup(deadline).view().version();
+          return submitAndMark(new Command.BeginRegrouping(decidedOn, groups), deadline);
+        });
+  }
+
+  /// Undoes the latest regrouping, and refuses if that has ended.
+  public void cancelRegrouping(Deadline deadline) {
+    int serial = layoutToRegroup(deadline).sets().lastSerial();
+    submitAndMark(new Command.CancelRegrouping(serial, null), deadline);
+  }
+
+  /// A voter of the last release could not read the commands.
+  private Layout layoutToRegroup(Deadline deadline) {
+    manifest.head(deadline);
+    Layout known = manifest.layout();
+    if (known.view().level() < FormatLevel.THIRD) {
+      throw new Refusal(
+          Reason.CONFLICT, "regrouping needs format level 9; run `reach upgrade` first");
+    }
+    return known;
+  }
+
   /// Begins to give one node a vote, to take another's, or both. [#voters] tells when that is done.
   public void changeVoters(@Nullable String add, @Nullable String remove, Deadline deadline) {
     // Three log nodes must store each step, so without them it could only begin.

@@ -30,19 +30,18 @@ public final class DiskRoom {
   private record Taken(long replicaBytes, Deadline reported) {}
 
   private final ManifestClient manifest;
-  private final int groups;
+
   private final Clock clock;
   private final Deque<Taken> lately = new ArrayDeque<>();
   private long takenBytes;
 
-  public DiskRoom(ManifestClient manifest, int groups) {
-    this(manifest, groups, Clock.SYSTEM);
+  public DiskRoom(ManifestClient manifest) {
+    this(manifest, Clock.SYSTEM);
   }
 
-  public DiskRoom(ManifestClient manifest, int groups, Clock clock) {
+  public DiskRoom(ManifestClient manifest, Clock clock) {
     this.clock = clock;
     this.manifest = manifest;
-    this.groups = groups;
   }
 
   /// Refuses a change of up to so many pairs, in so many segments, unless the disks [have][#has]
@@ -118,12 +117,16 @@ public final class DiskRoom {
 
   /// How many changes the disks had room for at their last report, in any segments.
   public long mostPairs() {
-    return (long) ((double) reportedBytes() / BYTES_A_CHANGE * groups);
+    return (long) ((double) reportedBytes() / BYTES_A_CHANGE * groups());
   }
 
   /// The same in segments as dense as these.
   public long mostPairs(long segments, long pairs) {
-    return (long) (reportedBytes() / bytesAChange(segments, pairs) * groups);
+    return (long) (reportedBytes() / bytesAChange(segments, pairs) * groups());
+  }
+
+  private int groups() {
+    return manifest.layout().sets().coarsest().groups();
   }
 
   private long reportedBytes() {
@@ -131,13 +134,13 @@ public final class DiskRoom {
   }
 
   private long replicaBytes(long segments, long pairs) {
-    return (long) Math.ceil(pairs * bytesAChange(segments, pairs) / groups);
+    return (long) Math.ceil(pairs * bytesAChange(segments, pairs) / groups());
   }
 
   /// Each halving of the segments' share of the households takes a bit more in all three places.
   /// Segments of unequal sizes take less than their mean does.
   private double bytesAChange(long segments, long pairs) {
-    long households = groups * manifest.room().map(Bulletin.Room::largestGroup).orElse(0L);
+    long households = groups() * manifest.room().map(Bulletin.Room::largestGroup).orElse(0L);
     if (households == 0) {
       return BYTES_A_CHANGE;
     }

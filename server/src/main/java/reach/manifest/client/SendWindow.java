@@ -157,7 +157,7 @@ public final class SendWindow {
 
   private long leastBytes() {
     Layout layout = manifest.layout();
-    int replicas = Layout.COPIES * layout.view().placements().size();
+    int replicas = Layout.COPIES * layout.sets().serving().size();
     return traffic.leastBytesPerShardNode
         * Math.min(replicas, layout.ring(Role.SHARD).size())
         / Math.max(1, layout.ring(senders).size());

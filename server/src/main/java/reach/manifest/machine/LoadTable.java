@@ -191,6 +191,11 @@ final class LoadTable {
         .toList();
   }
 
+  /// Of those that are open, ascending.
+  List<Long> numbers() {
+    return List.copyOf(open.keySet());
+  }
+
   /// Of a load that is open.
   long rowsOf(long number) {
     return requireNonNull(open.get(number)).rows;

@@ -28,6 +28,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Scope;
 import reach.catalog.StateMachine;
+import reach.cluster.GroupSet;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.cluster.VoterSet;
@@ -50,6 +51,7 @@ import reach.manifest.LoadContents;
 import reach.manifest.ManifestReader.ActiveSpec;
 import reach.manifest.Outcome;
 import reach.manifest.Progress;
+import reach.manifest.Regrouping;
 import reach.manifest.Restore;
 import reach.manifest.Skip;
 import reach.manifest.Slot;
@@ -71,6 +73,7 @@ public final class ManifestMachine implements StateMachine {
   /// @param log every block that is not truncated
   /// @param householdLimits what each shard node's heap had room for at its last boot
   /// @param levels the newest [reach.wire.FormatLevel] of each node's build at its last boot
+  /// @param openLoads their numbers, ascending
   public record State(
       Progress progress,
       Layout layout,
@@ -78,7 +81,21 @@ public final class ManifestMachine implements StateMachine {
       BlockPage log,
       Spools spools,
       Map<String, Long> householdLimits,
-      Map<String, Integer> levels) {
+      Map<String, Integer> levels,
+      List<Long> openLoads) {
+
+    /// With no open load.
+    public State(
+        Progress progress,
+        Layout layout,
+        Map<String, Long> boots,
+        BlockPage log,
+        Spools spools,
+        Map<String, Long> householdLimits,
+        Map<String, Integer> levels) {
+      this(progress, layout, boots, log, spools, householdLimits, levels, List.of());
+    }
+
     /// With no spool, and no node's level known.
     public State(
         Progress progress,
@@ -391,6 +408,7 @@ public final class ManifestMachine implements StateMachine {
           case Command.ChangeVoters _, Command.Forget _ -> 1;
           case Command.RevokeToken _, Command.SetDraining _, Command.SetDigestCase _ -> 1;
           case Command.SetDigestForm _ -> 1;
+          case Command.BeginRegrouping _, Command.CancelRegrouping _ -> 1;
           default -> 0;
         };
     require(number > 0 && number < 1 << 30 && asked.effect() == null, "this is no setting");
@@ -407,7 +425,12 @@ public final class ManifestMachine implements StateMachine {
   /// The cluster changes a few settings by itself, such as the spec for a new solver.
   private Result applyUnasked(Envelope envelope) {
     return switch (envelope.command()) {
-      case Command.ActivateSpec _, Command.RaiseLevel _, Command.RevokeToken _ ->
+      case Command.ActivateSpec _,
+          Command.RaiseLevel _,
+          Command.RevokeToken _,
+          Command.BeginRegrouping _,
+          Command.SwitchGroups _,
+          Command.CancelRegrouping _ ->
           applySetting(envelope, ChangeHistory.Sender.CLUSTER);
       default -> applyAlone(envelope);
     };
@@ -520,7 +543,7 @@ public final class ManifestMachine implements StateMachine {
       }
       case Command.Tick(long from, long to, int configured) -> {
         if (from == timeline.timeMillis() && to > from) {
-          timeline = timeline.tick(to, log.snapshot(), pinSecondsNow(configured));
+          timeline = timeline.tick(to, log.snapshot(), pinSecondsNow(configured), heldSnapshot());
           log.advanceTime(to);
           requests.advanceTime(to);
         }
@@ -560,9 +583,22 @@ public final class ManifestMachine implements StateMachine {
       }
       case Command.Place(long decidedOn, var moves) -> {
         expectEpoch(decidedOn);
-        change(ViewChanges.place(layout.view(), moves));
+        change(ViewChanges.place(layout, moves));
         epoch++;
       }
+      case Command.BeginRegrouping begin -> regroup(RegroupingChanges.begin(layout, begin));
+      case Command.BuildGroups(int serial) ->
+          RegroupingChanges.underWay(layout, serial)
+              .filter(regrouping -> regrouping.base() == null)
+              .ifPresent(regrouping -> build(regrouping.target()));
+      case Command.SwitchGroups(long decidedOn, int serial) -> {
+        expectEpoch(decidedOn);
+        regroup(RegroupingChanges.switching(layout, serial, log.snapshot(), timeline.horizon()));
+      }
+      case Command.CancelRegrouping(int serial, var failure) ->
+          regroup(RegroupingChanges.cancel(layout, serial, failure));
+      case Command.DropGroups(int serial) ->
+          regroup(RegroupingChanges.drop(layout, serial, timeline.horizon()));
       case Command.AddHolders(var holders) -> {
         holders.forEach(holder -> log.addHolder(holder.snapshot(), holder.node()));
         if (isRaised()) {
@@ -679,6 +715,45 @@ public final class ManifestMachine implements StateMachine {
       levels.compute(node, (_, _) -> boot.level());
     }
     return boots.getOrDefault(node, 0L);
+  }
+
+  /// A truncation or a move that was decided for other sets must not take effect.
+  private void regroup(View next) {
+    if (next.version() != layout.view().version()) {
+      change(next);
+      epoch++;
+    }
+  }
+
+  /// The base is a snapshot of its own, so a catalog that loses this command finds the set's
+  /// replicas stray, and never takes them for those of a later set.
+  private void build(GroupSet target) {
+    List<Long> loads = requests.loads().numbers();
+    if (!loads.isEmpty() && loads.getFirst() < log.floor(target.first())) {
+      throw new Refusal(Reason.STALE, "the log has dropped the start of an open load");
+    }
+    long before = log.snapshot();
+    // A replica is filled under the numbers below its base, of which an old cluster has too few.
+    if (before == 0) {
+      skipIfFirst(true);
+    } else if (before < Skip.SHORTEST) {
+      skip(true, era);
+    }
+    if (log.snapshot() == before) {
+      settingsAlone += isEmpty() ? 1 : 0;
+      var _ = log.appendEmpty(era);
+    }
+    long loadsAfter = loads.isEmpty() ? log.snapshot() : loads.getFirst();
+    var based = new Regrouping(target, new Slot(log.snapshot(), era), loadsAfter);
+    regroup(RegroupingChanges.building(layout, based));
+  }
+
+  /// The newest that the horizon may be.
+  private long heldSnapshot() {
+    Regrouping regrouping = layout.sets().regrouping();
+    return regrouping == null || regrouping.base() == null
+        ? Long.MAX_VALUE
+        : regrouping.base().snapshot();
   }
 
   private void changeVoters(long decidedOn, @Nullable String add, @Nullable String remove) {
@@ -857,6 +932,9 @@ public final class ManifestMachine implements StateMachine {
       throw new Refusal(
           Reason.CONFLICT, "the cluster is not empty; a backup is restored into a new one");
     }
+    if (layout.sets().regrouping() != null) {
+      throw new Refusal(Reason.CONFLICT, "the cluster is being regrouped; let that end first");
+    }
     if (begin.viewVersion() != layout.view().version()) {
       throw new Refusal(Reason.STALE, "another restore may have begun");
     }
@@ -887,6 +965,12 @@ public final class ManifestMachine implements StateMachine {
       timeline = timeline.from(log.snapshot(), newestSpec());
     }
     record(ChangeHistory.Sender.CLUSTER, new ChangeSummary("loss", null));
+    if (layout.sets().regrouping() != null) {
+      // Its base can no longer be pinned.
+      var cancel =
+          new Command.CancelRegrouping(layout.sets().lastSerial(), "the catalog lost commits");
+      applySetting(new Envelope(0, cancel), ChangeHistory.Sender.CLUSTER);
+    }
   }
 
   /// An empty cluster stays at snapshot 0, which is the same in all. Its first number comes from
@@ -978,7 +1062,8 @@ public final class ManifestMachine implements StateMachine {
         log.page(0, Integer.MAX_VALUE),
         log.spools().view(),
         Map.copyOf(householdLimits),
-        Map.copyOf(levels));
+        Map.copyOf(levels),
+        requests.loads().numbers());
   }
 
   /// The open loads that have had no batch for so long that they may be expired.

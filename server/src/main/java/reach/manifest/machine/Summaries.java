@@ -11,6 +11,7 @@ import reach.manifest.Expiry;
 /// Words the changes that their senders do not sum up themselves.
 final class Summaries {
   private static final String SETTINGS = "settings";
+  private static final String REGROUP = "regroup";
 
   private Summaries() {}
 
@@ -60,6 +61,11 @@ final class Summaries {
       case Command.SetDraining(_, String node, boolean draining) ->
           new ChangeSummary("nodes", (draining ? "drain " : "undrain ") + node);
       case Command.Forget forget -> new ChangeSummary("nodes", "forget " + forget.node());
+      case Command.BeginRegrouping begin ->
+          new ChangeSummary(REGROUP, "began, to %d groups".formatted(begin.groups()));
+      case Command.SwitchGroups _ -> new ChangeSummary(REGROUP, "finished");
+      case Command.CancelRegrouping(_, var failure) ->
+          new ChangeSummary(REGROUP, failure == null ? "cancelled" : "failed: " + failure);
       case Command.ActivateSpec spec -> new ChangeSummary(SETTINGS, "sketch spec " + spec.number());
       case Command.RaiseLevel raise -> new ChangeSummary(SETTINGS, "format level " + raise.level());
       case Command.SetDigestCase set ->

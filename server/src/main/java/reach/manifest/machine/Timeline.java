@@ -37,7 +37,8 @@ record Timeline(
     this(timeMillis, horizon, marks, specs, null);
   }
 
-  Timeline tick(long toMillis, long snapshot, int pinSeconds) {
+  /// @param held the horizon does not pass this snapshot
+  Timeline tick(long toMillis, long snapshot, int pinSeconds, long held) {
     long pinMillis = 1_000L * pinSeconds;
     var kept = new ArrayList<>(marks);
     if (kept.isEmpty()
@@ -46,7 +47,7 @@ record Timeline(
     }
     long oldest = horizon;
     while (!kept.isEmpty() && toMillis - kept.getFirst().timeMillis() >= pinMillis) {
-      oldest = kept.removeFirst().snapshot();
+      oldest = Math.min(held, kept.removeFirst().snapshot());
     }
     int first = 0;
     while (first + 1 < specs.size() && specs.get(first + 1).sinceSnapshot() <= oldest) {

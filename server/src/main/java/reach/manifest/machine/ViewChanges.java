@@ -196,11 +196,13 @@ public final class ViewChanges {
     }
   }
 
-  static View place(View view, List<Command.Move> moves) {
+  static View place(Layout layout, List<Command.Move> moves) {
+    View view = layout.view();
     var placements = new ArrayList<>(view.placements());
     for (Command.Move move : moves) {
-      require(move.group() >= 0 && move.group() < placements.size(), "no such group");
-      placements.set(move.group(), move.placement());
+      int place = layout.sets().placeOf(move.group());
+      require(place >= 0, "no such group");
+      placements.set(place, move.placement());
     }
     return view.withPlacements(placements);
   }

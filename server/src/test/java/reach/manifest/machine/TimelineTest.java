@@ -18,17 +18,20 @@ class TimelineTest {
 
   @Test
   void aRollBackIsTakenEvenToASpecThatWasPushedOut() {
-    Timeline timeline = new Timeline(0, 1, List.of(), List.of(spec(1, 1))).tick(1, 1, 60);
+    Timeline timeline =
+        new Timeline(0, 1, List.of(), List.of(spec(1, 1))).tick(1, 1, 60, Long.MAX_VALUE);
     for (int number = 2; number <= 2 * Timeline.MAX_SPECS + 1; number++) {
       timeline = timeline.with(spec(number, 2 + number % 2), true);
     }
-    Timeline full = Json.read(Json.write(timeline.tick(2, 2_001, 60)), Timeline.class);
+    Timeline full =
+        Json.read(Json.write(timeline.tick(2, 2_001, 60, Long.MAX_VALUE)), Timeline.class);
     assertThatCode(() -> full.with(spec(2_002, 1), true)).doesNotThrowAnyException();
   }
 
   @Test
   void aRollBackIsTakenHoweverManySpecsAreKept() {
-    Timeline timeline = new Timeline(0, 1, List.of(), List.of(spec(1, 1))).tick(1, 1, 60);
+    Timeline timeline =
+        new Timeline(0, 1, List.of(), List.of(spec(1, 1))).tick(1, 1, 60, Long.MAX_VALUE);
     for (int number = 2; number <= Timeline.MAX_SPECS; number++) {
       timeline = timeline.with(spec(number, number), true);
     }
@@ -40,23 +43,24 @@ class TimelineTest {
       timeline = timeline.with(spec(number, 999 + number % 2), true);
     }
     assertThat(timeline.specs()).hasSize(2 * Timeline.MAX_SPECS);
-    assertThat(timeline.tick(60_001, 2_010, 60).horizon()).isEqualTo(11);
+    assertThat(timeline.tick(60_001, 2_010, 60, Long.MAX_VALUE).horizon()).isEqualTo(11);
   }
 
   @Test
   void aSnapshotCanBePinnedForItsWholePeriodHoweverManyRolloutsFollow() {
-    Timeline timeline = new Timeline(0, 1, List.of(), List.of(spec(1, 1))).tick(1, 1, 60);
+    Timeline timeline =
+        new Timeline(0, 1, List.of(), List.of(spec(1, 1))).tick(1, 1, 60, Long.MAX_VALUE);
     for (int number = 2; number <= 2_010; number++) {
       ActiveSpec next = spec(number, 1 + number % 2);
       if (number > 2 * Timeline.MAX_SPECS) {
         Timeline full = timeline;
         assertThatThrownBy(() -> full.withKeepingPins(next))
             .hasFieldOrPropertyWithValue("reason", Reason.STALE);
-        timeline = timeline.tick(timeline.timeMillis() + 1_000, number - 1, 60);
+        timeline = timeline.tick(timeline.timeMillis() + 1_000, number - 1, 60, Long.MAX_VALUE);
       }
       timeline = timeline.withKeepingPins(next);
     }
     assertThat(timeline.horizon()).isEqualTo(1);
-    assertThat(timeline.tick(80_000, 2_010, 60).specs()).hasSize(2);
+    assertThat(timeline.tick(80_000, 2_010, 60, Long.MAX_VALUE).specs()).hasSize(2);
   }
 }

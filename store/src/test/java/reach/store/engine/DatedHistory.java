@@ -203,6 +203,10 @@ public final class DatedHistory {
     return slices.size();
   }
 
+  List<Change> changesOf(long snapshot) {
+    return SliceFormat.read(slices.get((int) snapshot - 1));
+  }
+
   /// Applies up to this many more snapshots.
   public void feed(Store store, int count) {
     int from = (int) store.applied();

@@ -1,0 +1,45 @@
+# Regrouping: a second set of groups on the same log
+
+## The problem
+
+Data spreads over at most three nodes a group, and the groups were fixed when a cluster was made. The only way to more was a restore into a new cluster, with the producers stopped, which takes days at production's size.
+
+## The choice
+
+A second set of groups is built beside the first, under numbers of its own (100000, 100001, …), so folders, moves, repair, scrubs and purging treat them like any others. Both sets follow one log. These options were weighed on paper; only the last of each was built.
+
+| question | option | against |
+|---|---|---|
+| Where the pairs come from | Link the old files, and delete the surplus. | It splits but cannot merge, and the log would carry billions of removals. |
+| | Send them through the log, like a restore. | Three more copies of everything, through ten log nodes. |
+| | **One builder for each group asks the old replicas for pages of a held snapshot. Repair makes the other two copies.** | The log is kept until the end. |
+| How blocks are cut | Gateways write the new number of slices. | Every writer, the block's format and its audits change, and gateways differ for a while. |
+| | **Blocks keep the founding slices for good, and their holders cut them again.** | Up to three nodes decode and encode each block. |
+| How queries move | Restart each gateway onto the new set, once no older snapshot can be pinned. | The command would take a pin period, an hour by default, and every restart is a cold JVM. |
+| | **Each round goes to the set that has its oldest snapshot.** | The old set must follow the log until its pins expire. |
+| How a store is filled | Import without look-ups, all under the base's number. | Days and details are keyed by snapshot, and loads and erasures have no such path. |
+| | **Apply pages as ordinary snapshots 1, 2, 3, …, and then skip to the base.** | Look-ups. A cluster whose numbers are still small must skip first. |
+| The order of pages | By rows, and the dated pairs by lists. | Two paths, and one row can be larger than a message. |
+| | **By lists, as a revert reads them.** | In a split, each new group has its parent read all its lists. |
+
+So nothing that writes knows of sets, and the planner does not either. The questions that look back (growth since a pin, a revert's pairs, a snapshot's turnover) choose their set in `Gather`.
+
+The set of the oldest pin has every later snapshot too. So a second regrouping within a pin period drops the set in between, and the cost stays at two sets. A first version kept them all, and had to refuse a fourth.
+
+## Open loads
+
+Staged pairs have no snapshot, so a page cannot give them as of the base. The builder takes them from the log instead, and the regrouping waits until the log has the start of every open load.
+Holding the whole log from the request on would have let one forgotten load fill the log nodes, at 370 GB an hour for six hours. So while it waits, the log is held only from the oldest open load that it still has.
+
+## Traps
+
+- **A catalog that loses commits could use a set's number again,** for another count of groups, and open the first attempt's folders. So the base is a snapshot of its own, and such folders are stray.
+- **A group with no replica looked like an outage** to readiness, health, the alerts, the count of heaps and the refusal of batches. They all go by the served sets. Back-pressure takes a new replica for one that is joining.
+- **A build looked like a stalled copy** after `dead_seconds`, and so did the groups that waited for their turn. Only the one in hand counts, and each page is progress.
+- **One lost call held the comparison up for its timeout of ten minutes.** The simulation found that with its fifth seed. A call now gets ten seconds, and as long again as the comparison has taken.
+
+## Left out
+
+- A builder that restarts begins its group again. At production's size that can cost hours.
+- The comparison covers sizes, population, erasures and details, and not days or single pairs. `ExportTest` compares those.
+- Replicas that catch up from different places each have the log's blocks cut again, since only the last 64 MB of cuts are kept.

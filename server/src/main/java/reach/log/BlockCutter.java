@@ -1,0 +1,61 @@
+package reach.log;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import reach.change.Resharding;
+import reach.io.NodeHeap;
+import reach.manifest.Block;
+import reach.manifest.BlockId;
+import reach.sketch.Sharding;
+
+/// Reads this node's blocks for any set of groups. Blocks always have the founding set's slices, so
+/// for another number of groups one is cut again, once for all bands.
+final class BlockCutter {
+  private static final long MAX_BYTES = Math.min(64 << 20, NodeHeap.sharedBytes() / 20);
+  private static final int SLICE_OVERHEAD_BYTES = 32;
+
+  private record Key(BlockId block, int groups) {}
+
+  private final BlockFiles files;
+  private final Sharding founding;
+
+  /// The oldest comes first.
+  private final LinkedHashMap<Key, BlockParts> recent = new LinkedHashMap<>();
+
+  private long bytes;
+
+  BlockCutter(BlockFiles files, Sharding founding) {
+    this.files = files;
+    this.founding = founding;
+  }
+
+  /// As [BlockFiles#parts], in a set of so many groups.
+  BlockParts parts(Block block, int groups, int first, int end) {
+    if (groups == founding.groups()) {
+      return files.parts(block, first, end);
+    }
+    BlockParts all = cut(block, groups);
+    return new BlockParts(all.shared(), Arrays.copyOfRange(all.slices(), first, end));
+  }
+
+  /// One at a time, which bounds the heap that they take.
+  private synchronized BlockParts cut(Block block, int groups) {
+    var key = new Key(block.id(), groups);
+    BlockParts cut = recent.get(key);
+    if (cut == null) {
+      BlockParts stored = files.parts(block, 0, founding.groups());
+      var sharding = new Sharding(founding.shards(), groups);
+      cut = new BlockParts(stored.shared(), Resharding.of(stored.slices(), sharding));
+      while (!recent.isEmpty() && bytes + sizeOf(cut) > MAX_BYTES) {
+        bytes -= sizeOf(recent.pollFirstEntry().getValue());
+      }
+      recent.put(key, cut);
+      bytes += sizeOf(cut);
+    }
+    return cut;
+  }
+
+  private static long sizeOf(BlockParts parts) {
+    return parts.bytes() + (long) SLICE_OVERHEAD_BYTES * parts.slices().length;
+  }
+}
