@@ -172,6 +172,10 @@ class Reach:
         wanted = {"name": name, "role": role, "prefixes": prefixes, "expires_seconds": expires_seconds}
         return self.change("/v1/tokens", json.dumps(wanted), {})["token"]
 
+    def set_sign_on(self, issuer, audience, grants, **more):
+        """Has an OpenID Connect issuer's JWTs count as tokens. A grant has a group, a role and perhaps prefixes. For operators."""
+        return self.change("/v1/sign-on", json.dumps({"issuer": issuer, "audience": audience, "grants": grants, **more}), {})
+
     def digests(self):
         """The cluster's lengths of digest or UUID, and the case and form of each."""
         return self.call("/v1/digests", None, {})

@@ -45,6 +45,7 @@ import reach.ops.PruneCommand;
 import reach.ops.RegroupCommand;
 import reach.ops.RestoreCommand;
 import reach.ops.RolloutCommand;
+import reach.ops.SignOnCommand;
 import reach.ops.StatusCommand;
 import reach.ops.TokenCommand;
 import reach.ops.UndrainCommand;
@@ -77,6 +78,7 @@ import reach.ops.VoterCommand;
       CountCommand.class,
       StatusCommand.class,
       TokenCommand.class,
+      SignOnCommand.class,
       RolloutCommand.class,
       DigestsCommand.class,
       DrainCommand.class,

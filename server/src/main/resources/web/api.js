@@ -1,5 +1,7 @@
 // Calls the gateway that served the page, with the token that this browser remembers.
 
+import * as signIn from "./sign-in.js";
+
 const TOKEN_KEY = "reach.token";
 const USUAL_TIMEOUT_MS = 30_000;
 /** The page waits this much longer than the gateway, so that it hears the gateway's reason. */
@@ -23,10 +25,26 @@ export class Problem extends Error {
 export const token = {
   get: () => localStorage.getItem(TOKEN_KEY),
   set: (value) => localStorage.setItem(TOKEN_KEY, value.trim()),
-  forget: () => localStorage.removeItem(TOKEN_KEY),
+  forget() {
+    localStorage.removeItem(TOKEN_KEY);
+    signIn.forget();
+  },
 };
 
-async function call(path, body, signal, secret = token.get()) {
+/** If the token is a JWT that is refused, it is renewed once. */
+async function call(path, body, signal) {
+  const secret = token.get();
+  try {
+    return await send(path, body, signal, secret);
+  } catch (problem) {
+    const renewed = problem.status === 401 && signIn.isJwt(secret) && (await signIn.renew(secret));
+    if (!renewed) throw problem;
+    if (token.get() === secret) token.set(renewed);
+    return send(path, body, signal, token.get());
+  }
+}
+
+async function send(path, body, signal, secret) {
   if (!/^[!-~]+$/.test(secret ?? "")) throw new Problem(401, "That is not a token.");
   let response;
   let text;
@@ -94,4 +112,4 @@ export const alike = (like, limits, signal) => call(`v1/segments?${new URLSearch
 
 /** Whether the gateway turns a token away from planning. It checks the token before it refuses an empty plan. */
 export const refuses = (secret) =>
-  call("v1/plans", {}, undefined, secret.trim()).then(() => false, ({ status }) => status === 401 || status === 403);
+  send("v1/plans", {}, undefined, secret.trim()).then(() => false, ({ status }) => status === 401 || status === 403);

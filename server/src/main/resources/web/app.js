@@ -9,6 +9,7 @@ import { downloadPlan, savePlan, showPlan, showUnmatched, unpricedNote } from ".
 import { fromLink, fromRequest, LIMITS, limitsOf, pricingOf, SUMS, toLink, toRequest, withLabels } from "./question.js";
 import { lostNote, overlap, readPlan, replay, showOverlap } from "./saved.js";
 import { mayHold, wasNarrowed } from "./selections.js";
+import * as signIn from "./sign-in.js";
 import { announce, byId, columnsHint, count, fill, fillList, printable, quoted } from "./text.js";
 
 /** Browsers take longer addresses, but mail and chat programs cut them. */
@@ -60,9 +61,10 @@ function noteEdit() {
 /** Whether the form holds a question that going back to this address would not bring back. */
 function isUnsaved(address) {
   const kept = fromLink(new URLSearchParams(new URL(address).hash.slice(1)));
-  const isBlank = pickers.every((picker) => picker.entries.length === 0 && !picker.isTyping) && SUMS.every((name) => !byId(name).value);
-  return !(kept ? formAsks(kept) : isBlank);
+  return !(kept ? formAsks(kept) : isBlank());
 }
+
+const isBlank = () => pickers.every((picker) => picker.entries.length === 0 && !picker.isTyping) && SUMS.every((name) => !byId(name).value);
 
 function warnOfLoss(event) {
   const losesPicks = answered?.saved && !history.state?.saved;
@@ -113,20 +115,32 @@ function askForToken(problem, next) {
   byId("token-problem").hidden = !problem;
   showWorkspace(false);
   byId("token").focus();
+  offerSignOn();
+}
+
+async function offerSignOn() {
+  const issuer = await signIn.findIssuer();
+  byId("sign-on").hidden = !issuer;
+  byId("continue").classList.toggle("primary", !issuer);
+  // The page is left, so a question in the form travels as a link.
+  const fragment = () => (isBlank() || !isUnsaved(location.href) ? location.hash : new URL(toLink(readForm())).hash);
+  byId("sign-on").onclick = () => signIn.begin(issuer, fragment()).catch(({ message }) => askForToken(message, afterSignIn));
 }
 
 function showWorkspace(isSignedIn) {
   byId("sign-in").hidden = isSignedIn;
   byId("workspace").hidden = byId("open").hidden = byId("sign-out").hidden = !isSignedIn;
+  fill({ "sign-out": signIn.isJwt(api.token.get()) ? "Sign out" : "Forget my token" });
 }
 
 function explain(problem, retry, keepsPlan = false) {
+  const isSignedOn = signIn.isJwt(api.token.get());
   if (problem.status === 401) {
-    askForToken("That token is wrong, has expired, or has been revoked.", retry);
+    askForToken(isSignedOn ? `Sign in again: ${problem.message}.` : "That token is wrong, has expired, or has been revoked.", retry);
   } else if (problem.forbiddenSegments?.length > 0) {
     explainForbidden(problem);
   } else if (problem.status === 403) {
-    askForToken("That token may not ask for plans. Ask your operator for a planner’s token.", retry);
+    askForToken(isSignedOn ? `You may not ask for plans: ${problem.message}.` : "That token may not ask for plans. Ask your operator for a planner’s token.", retry);
   } else if (problem.unknownSegments?.length > 0) {
     explainUnknown(problem.unknownSegments);
   } else {
@@ -517,4 +531,11 @@ byId("sign-out").addEventListener("click", () => {
 });
 addEventListener("beforeunload", warnOfLoss);
 addEventListener("hashchange", followAddress);
-followAddress();
+signIn.finish().then(
+  (jwt) => {
+    if (jwt) api.token.set(jwt);
+    followAddress();
+  },
+  // Anyone can send a link with a code, and that must not cost the browser its token.
+  ({ message }) => (api.token.get() ? followAddress() : askForToken(message, followAddress)),
+);

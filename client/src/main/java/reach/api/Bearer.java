@@ -12,6 +12,11 @@ public final class Bearer {
 
   private Bearer() {}
 
+  /// No secret that a cluster issues has a dot.
+  public static boolean looksLikeJwt(String token) {
+    return token.indexOf('.') >= 0;
+  }
+
   /// The token in an `Authorization` header. Refuses as `UNAUTHENTICATED` if there is none.
   public static String tokenIn(@Nullable String authorization) {
     Matcher bearer = HEADER.matcher(authorization == null ? "" : authorization);

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import reach.api.Fence;
@@ -42,6 +43,8 @@ import reach.base.Refusal;
 /// A large call is not copied to a gateway that is backed up with [Uploads], and rests longer after
 /// each refusal. See journal/bugs/copies-of-a-backlog-starve-gateways.md.
 final class Failover {
+  private static final Pattern TOKEN = Pattern.compile("[!-~]+");
+
   private static final Duration REST_AFTER_FAILURE = Duration.ofMillis(250);
   private static final Duration TICK = Duration.ofMillis(50);
 
@@ -58,19 +61,25 @@ final class Failover {
   private final Crowds crowds = new Crowds();
   private volatile HttpClient http;
   private final Gateways gateways;
-  private final String token;
+  private final Supplier<String> tokens;
   private final Sender sender = new Sender();
   private final AtomicLong refusalsSeen = new AtomicLong();
   private final AtomicLong heldMillis = new AtomicLong();
   private volatile boolean closed;
 
-  Failover(Supplier<HttpClient> connect, Gateways gateways, String token) {
-    // The HTTP client would quote a bad header value, and so the token, in its exception.
-    require(token.matches("[!-~]+"), "a token is one word of printable ASCII characters");
+  Failover(Supplier<HttpClient> connect, Gateways gateways, Supplier<String> tokens) {
+    this.tokens = tokens;
+    var unused = token();
     this.connect = connect;
     http = connect.get();
     this.gateways = gateways;
-    this.token = token;
+  }
+
+  private String token() {
+    String token = tokens.get();
+    // The HTTP client would quote a bad header value, and so the token, in its exception.
+    require(TOKEN.matcher(token).matches(), "a token is one word of printable ASCII characters");
+    return token;
   }
 
   /// For a call that changes nothing when it is made again.
@@ -330,7 +339,7 @@ final class Failover {
       long start = deadline.clock().nanos();
       var response =
           (fresh == null ? http : fresh)
-              .sendAsync(call.to(gateway, token), BodyHandlers.ofByteArray());
+              .sendAsync(call.to(gateway, token()), BodyHandlers.ofByteArray());
       var attempt = new Attempt(gateway, response, start, fresh);
       running.add(attempt);
       crowds.began(gateway, call.endpoint(), start);

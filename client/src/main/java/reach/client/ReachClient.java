@@ -19,6 +19,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ import reach.api.RevertReceipt;
 import reach.api.SearchRequest;
 import reach.api.SegmentList;
 import reach.api.Selection;
+import reach.api.SignOnSettings;
 import reach.api.Target;
 import reach.api.TokenRequest;
 import reach.api.Voters;
@@ -111,6 +113,13 @@ public final class ReachClient implements AutoCloseable {
 
   /// @param tls the certificates to trust, or null for the JVM's
   public ReachClient(List<URI> gateways, String token, @Nullable SSLContext tls) {
+    this(gateways, () -> token, tls);
+  }
+
+  /// For JWTs, which may expire before the client is closed.
+  ///
+  /// @param token is asked before each attempt, on any thread
+  public ReachClient(List<URI> gateways, Supplier<String> token, @Nullable SSLContext tls) {
     var builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -455,6 +464,21 @@ public final class ReachClient implements AutoCloseable {
 
   public void revokeToken(String name) {
     delete("/v1/tokens/" + encode(name));
+  }
+
+  /// Has every gateway accept an issuer's JWTs as tokens, in place of any earlier setting.
+  public void setSignOn(SignOnSettings settings) {
+    post("/v1/sign-on", settings, byte[].class);
+  }
+
+  /// Refuses as `NOT_FOUND` if sign-on is off.
+  public SignOnSettings signOn() {
+    return get("/v1/sign-on", SignOnSettings.class);
+  }
+
+  /// Every gateway refuses JWTs within a second.
+  public void endSignOn() {
+    delete("/v1/sign-on");
   }
 
   private <T> T change(String method, String path, @Nullable Object body, Class<T> type) {

@@ -280,7 +280,7 @@ class ReachClientTest {
     URI next = gateways.all().getFirst();
     both.stream().filter(each -> each.url().equals(next)).forEach(FakeGateway::pause);
     gateways.answered(next, "/v1/snapshot", Duration.ofHours(1));
-    var failover = new Failover(HttpClient::newHttpClient, gateways, "token");
+    var failover = new Failover(HttpClient::newHttpClient, gateways, () -> "token");
     opened.add(failover::close);
 
     assertThat(failover.repeatable(Call.bodiless("GET", "/v1/snapshot", Duration.ofSeconds(30))))
@@ -335,7 +335,7 @@ class ReachClientTest {
           return SNAPSHOT;
         };
     var gateways = new Gateways(List.of(gateway(slow).url(), gateway(slow).url()));
-    var failover = new Failover(HttpClient::newHttpClient, gateways, "token");
+    var failover = new Failover(HttpClient::newHttpClient, gateways, () -> "token");
     opened.add(failover::close);
     Supplier<Call> upload =
         () -> new Call("POST", "/v1/batches", Call.CSV, new byte[1 << 20], Duration.ofMinutes(1));
@@ -369,7 +369,7 @@ class ReachClientTest {
   }
 
   private void uploadLarge(Gateways gateways) {
-    var failover = new Failover(HttpClient::newHttpClient, gateways, "token");
+    var failover = new Failover(HttpClient::newHttpClient, gateways, () -> "token");
     opened.add(failover::close);
     failover.repeatable(
         new Call("POST", "/v1/batches", Call.CSV, new byte[1 << 20], Duration.ofMinutes(1)));

@@ -6,7 +6,6 @@ import static reach.base.Checks.require;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,7 +39,7 @@ public final class ConnectionOptions {
   @Option(
       names = "--token-file",
       paramLabel = "FILE",
-      description = "The file that holds your token. Default: D/token.")
+      description = "The file that holds your token or JWT. Default: D/token.")
   private @Nullable Path tokenFile;
 
   @Option(
@@ -54,7 +53,7 @@ public final class ConnectionOptions {
 
   /// A client for the cluster that the options name.
   public ReachClient open() {
-    return new ReachClient(urls(), token(), tls());
+    return new ReachClient(urls(), new TokenFile(tokenFile()), tls());
   }
 
   /// The value of `--dir`, if it was given.
@@ -73,8 +72,11 @@ public final class ConnectionOptions {
   }
 
   public String token() {
-    Path file = tokenFile != null ? tokenFile : inDir("token", "--url needs --token-file");
-    return new String(FileErrors.read(file), StandardCharsets.UTF_8).strip();
+    return new TokenFile(tokenFile()).get();
+  }
+
+  private Path tokenFile() {
+    return tokenFile != null ? tokenFile : inDir("token", "--url needs --token-file");
   }
 
   /// The trust that `--ca-file` or `D/ca.pem` gives, or null for the JVM's own.

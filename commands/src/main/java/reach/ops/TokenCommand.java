@@ -70,7 +70,7 @@ public final class TokenCommand {
   }
 
   /// As in JSON, so that blanks and control characters show.
-  private static String quoted(@Nullable List<String> prefixes) {
+  static String quoted(@Nullable List<String> prefixes) {
     return prefixes == null
         ? "all"
         : prefixes.stream().map(Json.MAPPER::writeValueAsString).collect(Collectors.joining(" "));

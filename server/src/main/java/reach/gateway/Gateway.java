@@ -46,6 +46,7 @@ import reach.gateway.admin.DigestRoutes;
 import reach.gateway.admin.FeedRoutes;
 import reach.gateway.admin.HistoryRoutes;
 import reach.gateway.admin.PinRoutes;
+import reach.gateway.admin.SignOnRoutes;
 import reach.gateway.admin.TokenRoutes;
 import reach.gateway.batch.DetailRoute;
 import reach.gateway.batch.Ingest;
@@ -69,6 +70,8 @@ import reach.gateway.removal.ErasureRoutes;
 import reach.gateway.removal.ExpiryRoutes;
 import reach.gateway.replace.LoadRoutes;
 import reach.gateway.replace.RevertRoute;
+import reach.gateway.signon.IssuerWatch;
+import reach.gateway.signon.Subjects;
 import reach.manifest.client.Authenticator;
 import reach.names.Dictionary;
 import reach.plan.Names;
@@ -83,6 +86,7 @@ public final class Gateway implements AutoCloseable {
   private final Backend backend;
   private final PrometheusMeterRegistry meters;
   private final Queues queues;
+  private final IssuerWatch issuer;
   private final Access access;
   private final AccessLog log;
   private final ActivityMeters activity;
@@ -95,11 +99,13 @@ public final class Gateway implements AutoCloseable {
     this.backend = backend;
     this.meters = meters;
     this.queues = queues;
+    issuer = new IssuerWatch(backend.manifest());
     access =
         new Access(
             FoundingToken.read(config.secrets()),
             IssuedSecrets.read(config.secrets()),
-            new Authenticator(backend.manifest()));
+            new Authenticator(backend.manifest()),
+            new Subjects(backend.manifest(), issuer));
     SSLContext tls = config.https() ? Credentials.forHttps(config.secrets()).serverContext() : null;
     Reply description = description();
     activity = new ActivityMeters(backend.manifest(), meters);
@@ -111,7 +117,13 @@ public final class Gateway implements AutoCloseable {
     server =
         Javalin.create(
             javalin -> {
-              JettySettings.configure(javalin, config, tls, log.forJetty(), requests);
+              JettySettings.configure(
+                  javalin,
+                  config,
+                  tls,
+                  log.forJetty(),
+                  requests,
+                  () -> backend.manifest().layout().view().signOn());
               addRoutes(new Router(javalin.routes, access, queues, backend, meters), description);
             });
     try {
@@ -124,6 +136,7 @@ public final class Gateway implements AutoCloseable {
           e);
     }
     JettySettings.open(server.jettyServer().server());
+    issuer.start();
   }
 
   /// Listens at once, without waiting for any other node.
@@ -156,7 +169,12 @@ public final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     server.stop();
+    issuer.close();
     log.close();
+  }
+
+  Access access() {
+    return access;
   }
 
   Javalin server() {
@@ -217,6 +235,11 @@ public final class Gateway implements AutoCloseable {
     router.add(GET, "/v1/tokens", OPERATE, queue, tokens::list);
     router.add(POST, "/v1/tokens", OPERATE, queue, tokens::issue);
     router.add(DELETE, "/v1/tokens/{name}", OPERATE, queue, tokens::revoke);
+    var signOn = new SignOnRoutes(backend);
+    router.open("/sign-in.json", signOn::signIn);
+    router.add(GET, "/v1/sign-on", OPERATE, queue, signOn::show);
+    router.add(POST, "/v1/sign-on", OPERATE, queue, signOn::set);
+    router.add(DELETE, "/v1/sign-on", OPERATE, queue, signOn::end);
     router.add(POST, "/v1/nodes/{name}/drain", OPERATE, queue, control::drain);
     router.add(DELETE, "/v1/nodes/{name}/drain", OPERATE, queue, control::undrain);
     router.add(DELETE, "/v1/nodes/{name}", OPERATE, queue, control::forget);

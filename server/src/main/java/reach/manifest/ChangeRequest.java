@@ -22,8 +22,9 @@ import reach.base.DigestCases;
 /// @param digestUse absent if none of its households is a digest or UUID
 /// @param expiry absent if the rules of expiry have no bearing on it
 /// @param bearer the [Token#sha256] of an issued token that sent it, which must not be revoked by
-///   its commit. Absent below format level 8.
+///   its commit, or a digest that stands for its subject. Absent below format level 8.
 /// @param summary for the history. Absent below format level 9, and where the effect says it all.
+/// @param subject absent unless it was sent with a JWT
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ChangeRequest(
     @Nullable IdempotencyKey key,
@@ -36,7 +37,8 @@ public record ChangeRequest(
     @Nullable DigestUse digestUse,
     Expiry.@Nullable Terms expiry,
     @Nullable String bearer,
-    @Nullable ChangeSummary summary) {
+    @Nullable ChangeSummary summary,
+    @Nullable Subject subject) {
   /// A request with no key that changes only pairs.
   public static final ChangeRequest PLAIN = new ChangeRequest(null, null);
 
@@ -51,7 +53,7 @@ public record ChangeRequest(
       @Nullable List<Kind> kinds,
       @Nullable Fence fence,
       @Nullable Long noAddsSince) {
-    this(key, effect, kinds, fence, noAddsSince, null, null, null, null, null, null);
+    this(key, effect, kinds, fence, noAddsSince, null, null, null, null, null, null, null);
   }
 
   /// The cases of a change's digests and UUIDs, for the [reach.manifest.legacy.CaseTable].
@@ -81,7 +83,8 @@ public record ChangeRequest(
 
   public ChangeRequest unlessAddedSince(long mark) {
     return new ChangeRequest(
-        key, effect, kinds, fence, mark, waitedAt, digests, digestUse, expiry, bearer, summary);
+        key, effect, kinds, fence, mark, waitedAt, digests, digestUse, expiry, bearer, summary,
+        subject);
   }
 
   public ChangeRequest under(IdempotencyKey its) {
@@ -96,7 +99,8 @@ public record ChangeRequest(
         digestUse,
         expiry,
         bearer,
-        summary);
+        summary,
+        subject);
   }
 
   public ChangeRequest behind(@Nullable Fence renewed) {
@@ -111,10 +115,15 @@ public record ChangeRequest(
         digestUse,
         expiry,
         bearer,
-        summary);
+        summary,
+        subject);
   }
 
   public ChangeRequest sentWith(@Nullable String token) {
+    return sentWith(token, null);
+  }
+
+  public ChangeRequest sentWith(@Nullable String token, @Nullable Subject its) {
     return new ChangeRequest(
         key,
         effect,
@@ -126,17 +135,40 @@ public record ChangeRequest(
         digestUse,
         expiry,
         token,
-        summary);
+        summary,
+        its);
   }
 
   public ChangeRequest summedUpAs(ChangeSummary its) {
     return new ChangeRequest(
-        key, effect, kinds, fence, noAddsSince, waitedAt, digests, digestUse, expiry, bearer, its);
+        key,
+        effect,
+        kinds,
+        fence,
+        noAddsSince,
+        waitedAt,
+        digests,
+        digestUse,
+        expiry,
+        bearer,
+        its,
+        subject);
   }
 
   public ChangeRequest waitingSince(long mark) {
     return new ChangeRequest(
-        key, effect, kinds, fence, noAddsSince, mark, digests, digestUse, expiry, bearer, summary);
+        key,
+        effect,
+        kinds,
+        fence,
+        noAddsSince,
+        mark,
+        digests,
+        digestUse,
+        expiry,
+        bearer,
+        summary,
+        subject);
   }
 
   /// With these terms. A load does not count the rows that they drop.
@@ -147,7 +179,18 @@ public record ChangeRequest(
             ? new Stage(load, batch.without(expired))
             : effect;
     return new ChangeRequest(
-        key, net, kinds, fence, noAddsSince, waitedAt, digests, digestUse, terms, bearer, summary);
+        key,
+        net,
+        kinds,
+        fence,
+        noAddsSince,
+        waitedAt,
+        digests,
+        digestUse,
+        terms,
+        bearer,
+        summary,
+        subject);
   }
 
   public ChangeRequest with(DigestUse use) {
@@ -164,7 +207,8 @@ public record ChangeRequest(
             use,
             expiry,
             bearer,
-            summary);
+            summary,
+            subject);
   }
 
   /// What a request changes in the manifest.

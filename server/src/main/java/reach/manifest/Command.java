@@ -279,6 +279,14 @@ public sealed interface Command {
 
   record RevokeToken(Token token) implements Command {}
 
+  /// Sets sign-on, or turns it off, on the terms of [AddToken]. From format level 9 on, as is the
+  /// next.
+  record SetSignOn(long viewVersion, @Nullable SignOn signOn) implements Command {}
+
+  /// Takes in what the issuer publishes, unless that has been noted anew since the sender saw
+  /// `from`, before it asked the issuer. So a slow gateway brings back no withdrawn key.
+  record NoteIssuer(String issuer, SignOn.Published from, SignOn.Published to) implements Command {}
+
   /// Gives a new catalog its history and its first spec. It does nothing if there is a history.
   ///
   /// @param spec absent in the oldest logs, where it is

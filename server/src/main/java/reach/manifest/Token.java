@@ -69,7 +69,7 @@ public record Token(
   /// @param salt random, and shown to no client. It sets the token's keys and loads apart, also
   ///   from those of an earlier token with its name.
   public record Team(List<String> prefixes, String salt) {
-    private static final int MAX_PREFIXES = 32;
+    static final int MAX_PREFIXES = 32;
 
     public Team {
       require(

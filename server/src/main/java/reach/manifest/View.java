@@ -23,6 +23,7 @@ import reach.wire.FormatLevel;
 /// @param voters absent while they are the founders
 /// @param forgotten the nodes that are members no longer, or may never be
 /// @param sets absent until the first regrouping
+/// @param signOn absent while it is off
 public record View(
     long version,
     List<Member> joined,
@@ -35,7 +36,8 @@ public record View(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer raisedTo,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable VoterSet voters,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> forgotten,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GroupSets sets) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GroupSets sets,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SignOn signOn) {
 
   /// For a cluster in which no drain has ended.
   public View(
@@ -58,6 +60,7 @@ public record View(
         null,
         null,
         List.of(),
+        null,
         null);
   }
 
@@ -111,6 +114,10 @@ public record View(
     return next(draft -> draft.tokens = changed);
   }
 
+  public View withSignOn(@Nullable SignOn changed) {
+    return next(draft -> draft.signOn = changed);
+  }
+
   public View withRestore(Restore changed) {
     return next(draft -> draft.restore = changed);
   }
@@ -158,7 +165,8 @@ public record View(
         draft.raisedTo,
         draft.voters,
         draft.forgotten,
-        draft.sets);
+        draft.sets,
+        draft.signOn);
   }
 
   /// A copy of the fields, to change some of them.
@@ -174,5 +182,6 @@ public record View(
     @Nullable VoterSet voters = voters();
     List<String> forgotten = forgotten();
     @Nullable GroupSets sets = sets();
+    @Nullable SignOn signOn = signOn();
   }
 }

@@ -36,6 +36,9 @@ class AccessTest extends WithGateway {
           "DELETE /v1/regrouping",
           "DELETE /v1/nodes/{name}",
           "GET /v1/erasures/{id}",
+          "GET /v1/sign-on",
+          "POST /v1/sign-on",
+          "DELETE /v1/sign-on",
           "GET /v1/tokens",
           "POST /v1/tokens",
           "DELETE /v1/tokens/{name}",
@@ -45,7 +48,8 @@ class AccessTest extends WithGateway {
   @Test
   void everyRouteButTheProbesRefusesAWrongToken() {
     assertThat(OpenApiTest.routes(server).filter(route -> call(route, "wrong").statusCode() != 401))
-        .containsExactlyInAnyOrder("GET /healthz", "GET /readyz", "GET /openapi.json");
+        .containsExactlyInAnyOrder(
+            "GET /healthz", "GET /readyz", "GET /openapi.json", "GET /sign-in.json");
 
     HttpResponse<String> missing = server.send(server.anonymous("/v1/snapshot"));
     assertThat(problem(missing, 401)).contains("Bearer");
@@ -141,7 +145,11 @@ class AccessTest extends WithGateway {
     String token = "n44y4qgP2vl4zD8IS0UgfUDF2KylUB_nqYXdQgeTCNo";
     assertThat(OpenApiTest.routes(server).filter(route -> call(route, token).statusCode() != 403))
         .containsExactlyInAnyOrder(
-            "GET /metrics", "GET /healthz", "GET /readyz", "GET /openapi.json");
+            "GET /metrics",
+            "GET /healthz",
+            "GET /readyz",
+            "GET /openapi.json",
+            "GET /sign-in.json");
     assertThat(call("GET /metrics", token).body()).contains("reach_names");
   }
 

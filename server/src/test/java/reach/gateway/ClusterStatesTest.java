@@ -62,6 +62,8 @@ class ClusterStatesTest extends WithStores {
   private long earlier;
 
   static Stream<Call> calls() {
+    String signOn =
+        "{'issuer':'http://127.0.0.1:1','audience':'a','grants':[{'group':'g','role':'planner'}]}";
     String order = "{'id':'1','place':'/backups'}";
     return Stream.of(
         new Call(Work.ADDS, "POST /v1/batches", PAIR),
@@ -103,6 +105,10 @@ class ClusterStatesTest extends WithStores {
         new Call(Work.OPERATES, "DELETE /v1/nodes/{name}", "", 409),
         new Call(Work.OPERATES, "DELETE /v1/nodes/{name}/drain"),
         new Call(Work.OPERATES, "GET /v1/tokens"),
+        new Call(Work.OPERATES, "GET /v1/sign-on", "", 409),
+        new Call(Work.OPERATES, "POST /v1/sign-on", signOn, 409),
+        new Call(Work.OPERATES, "DELETE /v1/sign-on", "", 409),
+        new Call(Work.OPERATES, "GET /sign-in.json"),
         new Call(Work.OPERATES, "GET /v1/voters"),
         new Call(Work.READS_OR_SETS, "POST /v1/regrouping", "{'groups':1}", 409),
         new Call(Work.READS_OR_SETS, "DELETE /v1/regrouping", "", 409),

@@ -620,7 +620,8 @@ class DigestCaseTest extends WithGateway {
   private void storeAs(@Nullable Integer rules, long cases) {
     var digests = new ChangeRequest.Digests(new DigestCases(cases), new DigestCases(cases));
     var request =
-        new ChangeRequest(null, null, null, null, null, null, digests, null, null, null, null);
+        new ChangeRequest(
+            null, null, null, null, null, null, digests, null, null, null, null, null);
     var block = new Block(new BlockId(0, -1 - cases), 0, 1, List.of("n0", "n1", "n2"));
     apply(new Envelope(0, new Command.Found("first"), rules, null));
     apply(new Envelope(0, new Command.Commit(block, List.of(request)), rules, null));

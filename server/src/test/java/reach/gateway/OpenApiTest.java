@@ -14,6 +14,7 @@ import reach.gateway.admin.ControlRoutes;
 import reach.gateway.admin.DigestRoutes;
 import reach.gateway.admin.FeedRoutes;
 import reach.gateway.admin.PinRoutes;
+import reach.gateway.admin.SignOnRoutes;
 import reach.gateway.admin.TokenRoutes;
 import reach.gateway.http.JsonBody;
 import reach.gateway.http.JsonBody.Fields;
@@ -59,6 +60,7 @@ class OpenApiTest extends WithGateway {
     assertDescribes(schema("ExpiryRule"), ExpiryRoutes.RULE);
     assertDescribes(schema("ConfirmedDate"), ExpiryRoutes.DATE);
     assertDescribes(schema("TokenRequest"), TokenRoutes.TOKEN);
+    assertDescribes(schema("SignOn"), SignOnRoutes.SETTINGS);
     assertDescribes(schema("LoadRequest"), LoadRoutes.OPENING);
     assertDescribes(schema("Revert"), RevertRoute.REVERT);
     assertDescribes(schema("PinPeriodChange"), PinRoutes.PERIOD);

@@ -40,6 +40,7 @@ class TeamTokensTest extends WithStores {
           "GET /healthz",
           "GET /readyz",
           "GET /openapi.json",
+          "GET /sign-in.json",
           "GET /v1/snapshot",
           "GET /v1/history/snapshot",
           "GET /v1/fence",

@@ -23,7 +23,7 @@ class LauncherIT {
     assertThat(Manual.deadLinks(temp)).isEmpty();
     assertThat(temp.resolve("THIRD-PARTY.txt"))
         .content()
-        .contains("org.apache.ratis:ratis-server")
+        .contains("org.apache.ratis:ratis-server", "com.nimbusds:nimbus-jose-jwt")
         .doesNotContain("junit", "Unknown license");
     assertThat(Files.readString(temp.resolve("README.md")))
         .contains("./reach demo", "## Documentation")

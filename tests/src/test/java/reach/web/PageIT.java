@@ -38,6 +38,7 @@ import reach.base.Refusal;
 import reach.cli.ConnectionOptions;
 import reach.client.ReachClient;
 import reach.faults.TestPorts;
+import reach.gateway.TestIssuer;
 import tools.jackson.databind.JsonNode;
 
 /// The planner's page in a real browser, on a real cluster that `./reach load` fills.
@@ -129,6 +130,55 @@ class PageIT {
     browser.open(page);
     run(1);
     browser.awaitText("#reach", "100");
+  }
+
+  @Test
+  void aUserSignsInAtTheIssuerAndComesBackToHerLink() throws Exception {
+    try (var issuer = new TestIssuer(folder)) {
+      reach("sign-on", "--issuer", issuer.url(), "--audience=reach", "--grant=ads=planner:cars/");
+      browser.find("#sign-out").click();
+      browser.awaitText("#sign-on", "Sign in");
+
+      browser.open(page + "?code=planted&state=guessed");
+      browser.awaitText("#token-problem", "did not begin in this tab");
+      logIn("visitors");
+      browser.awaitText("#token-problem", "no group of oidc:ann");
+
+      browser.open(page + "#k=5&none_of=cars%2Fnew&v=1");
+      logIn("ads");
+      browser.awaitText("#reach", "50");
+      assertThat(browser.texts("#picks .id")).containsExactly("cars/used");
+      assertThat(browser.address()).startsWith(page + "#");
+      assertThat(issuer.requests)
+          .anyMatch(request -> request.contains("code_challenge_method=S256"))
+          .anyMatch(request -> request.contains("code_verifier="))
+          .noneMatch(request -> request.contains("planted"));
+
+      // The next call is refused as an expired JWT's is.
+      browser.intercept(
+          "v1/plans",
+          "() => { window.fetch = realFetch; return Promise.resolve(new Response('', {status: 401})); }");
+      browser.find("#none_of").sendKeys("cars/copy", Keys.ENTER);
+      run(4);
+      eventually(() -> assertThat(browser.address()).contains("k=4"));
+      assertThat(issuer.requests).anyMatch(request -> request.contains("grant_type=refresh_token"));
+
+      browser.awaitText("#sign-out", "Sign out");
+      reach("sign-on", "--off");
+      eventually(
+          () -> {
+            browser.open(page);
+            assertThat(browser.find("#token-problem").getText()).contains("sign-on is off");
+          });
+      assertThat(browser.find("#sign-on").isDisplayed()).isFalse();
+    }
+  }
+
+  private static void logIn(String group) {
+    browser.awaitText("#sign-on", "Sign in");
+    browser.find("#sign-on").click();
+    eventually(() -> browser.find("[name=username]").sendKeys("ann"));
+    browser.find("[name=claims]").sendKeys("{\"groups\": [\"" + group + "\"]}", Keys.ENTER);
   }
 
   @Test

@@ -11,6 +11,7 @@ import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.manifest.Activity;
 import reach.manifest.Command;
+import reach.manifest.Subject;
 import reach.manifest.View;
 import reach.manifest.client.ManifestClient;
 import reach.wire.FormatLevel;
@@ -68,6 +69,6 @@ public final class ActivityMeters {
         .filter(token -> token.name().equals(name))
         .map(token -> token.role().label())
         .findFirst()
-        .orElse("operator");
+        .orElse(name.startsWith(Subject.PREFIX) ? "subject" : "operator");
   }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reach.api.Bearer;
@@ -12,13 +13,18 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.FoundingToken;
 import reach.cluster.IssuedSecrets;
+import reach.gateway.signon.Identity;
+import reach.gateway.signon.Subjects;
+import reach.manifest.SignOn;
+import reach.manifest.Subject;
 import reach.manifest.Token;
 import reach.manifest.client.Authenticator;
 import reach.runtime.Timing;
 
-/// Checks bearer tokens, and decides which routes each may use and which segments it sees. The
-/// founding token and the metrics token work even without the catalog.
-public record Access(FoundingToken foundingToken, IssuedSecrets tags, Authenticator tokens) {
+/// Checks bearer tokens and JWTs, and decides which routes each may use and which segments it sees.
+/// The founding token and the metrics token work even without the catalog.
+public record Access(
+    FoundingToken foundingToken, IssuedSecrets tags, Authenticator tokens, Subjects subjects) {
 
   /// A healthy catalog answers within this, so most requests never have their body read early.
   private static final Duration FIRST_TRY = Duration.ofMillis(100);
@@ -69,8 +75,15 @@ public record Access(FoundingToken foundingToken, IssuedSecrets tags, Authentica
     OPERATE;
 
     boolean heldBy(Token token) {
-      Token.Role role = token.role();
-      boolean ownsItsSegments = role == Token.Role.PRODUCER && token.team() != null;
+      return heldBy(token.role(), token.team() != null);
+    }
+
+    boolean heldBy(SignOn.Grant grant) {
+      return heldBy(grant.role(), grant.prefixes() != null);
+    }
+
+    private boolean heldBy(Token.Role role, boolean hasPrefixes) {
+      boolean ownsItsSegments = role == Token.Role.PRODUCER && hasPrefixes;
       return role == Token.Role.OPERATOR
           || switch (this) {
             case BASICS -> true;
@@ -112,11 +125,16 @@ public record Access(FoundingToken foundingToken, IssuedSecrets tags, Authentica
       }
       return Caller.UNLIMITED;
     }
-    Optional<Token> issued = find(secret, deadline);
+    boolean isJwt = Bearer.looksLikeJwt(secret);
+    Optional<Token> issued =
+        isJwt ? Optional.empty() : fromCatalog(end -> tokens.authenticate(secret, end), deadline);
     // The roll that replaces the founding token asks for the status before this gateway restarts.
     if (issued.isEmpty() && right == Right.STATUS && foundingToken.isNext(secret)) {
       onName.accept("(founding)");
       return Caller.UNLIMITED;
+    }
+    if (isJwt) {
+      return checkJwt(secret, route, right, deadline, onName);
     }
     Token token = issued.orElseThrow(Access::noSuchToken);
     onName.accept(token.name());
@@ -128,14 +146,70 @@ public record Access(FoundingToken foundingToken, IssuedSecrets tags, Authentica
     if (!right.heldBy(token)) {
       throw new Refusal(Reason.FORBIDDEN, token.role().tokenInWords() + " may not do this");
     }
-    if (token.team() != null && !TEAM_ROUTES.contains(route)) {
+    return admitted(Caller.of(token), route);
+  }
+
+  /// As with tokens, a new grant counts at once, and one that has ended for a second more.
+  private Caller checkJwt(
+      String jwt, String route, Right right, Supplier<Deadline> deadline, Consumer<String> onName) {
+    Function<Identity, Caller> admit =
+        identity -> {
+          onName.accept(identity.name());
+          return admitted(Caller.of(identity, right), route);
+        };
+    var _ = fromCatalog(tokens::recentView, deadline);
+    try {
+      return admit.apply(subjects.identify(jwt));
+    } catch (Refusal _) {
+      var _ = fromCatalog(tokens.manifest()::head, deadline);
+      return admit.apply(subjects.identify(jwt, deadline));
+    }
+  }
+
+  private static Caller admitted(Caller caller, String route) {
+    if (caller.isTeam() && !TEAM_ROUTES.contains(route)) {
       throw new Refusal(Reason.FORBIDDEN, "a token with prefixes may not do this");
     }
-    return Caller.of(token);
+    return caller;
+  }
+
+  /// For a caller that has passed [#check] with the same arguments. A subject must still have the
+  /// very grants by which its request was read.
+  void checkAgain(
+      Caller caller,
+      @Nullable String authorization,
+      String route,
+      Right right,
+      Supplier<Deadline> deadline) {
+    if (caller.subject() == null) {
+      var _ = check(authorization, route, right, deadline, _ -> {});
+    } else {
+      var _ = fromCatalog(tokens::recentView, deadline);
+      refuseIfKnownToHaveEnded(caller);
+      var _ = subjects.identify(Bearer.tokenIn(authorization));
+    }
+  }
+
+  /// What a request's sender takes its turns as: the token as it was sent, or a JWT's subject, who
+  /// could have any number of them. Never blocks.
+  public String senderOf(@Nullable String authorization) {
+    String header = String.valueOf(authorization);
+    String token = header.substring(header.lastIndexOf(' ') + 1);
+    try {
+      // No token holds a space.
+      return Bearer.looksLikeJwt(token) ? " " + subjects.identify(token).id() : token;
+    } catch (Refusal _) {
+      return token;
+    }
   }
 
   /// For a caller that has passed [#check]. Never blocks.
   void refuseIfKnownToHaveEnded(Caller caller) {
+    Subject subject = caller.subject();
+    if (subject != null) {
+      subjects.refuseIfKnownToHaveEnded(subject);
+      return;
+    }
     String bearer = caller.bearer();
     if (bearer != null && tokens.isKnownToHaveEnded(bearer)) {
       throw noSuchToken();
@@ -146,15 +220,15 @@ public record Access(FoundingToken foundingToken, IssuedSecrets tags, Authentica
     return new Refusal(Reason.UNAUTHENTICATED, "the token is wrong or revoked, or has expired");
   }
 
-  private Optional<Token> find(String secret, Supplier<Deadline> deadline) {
+  private <T> T fromCatalog(Function<Deadline, T> read, Supplier<Deadline> deadline) {
     try {
-      return tokens.authenticate(secret, Deadline.after(FIRST_TRY));
+      return read.apply(Deadline.after(FIRST_TRY));
     } catch (Refusal _) {
       Optional<String> lostQuorum = tokens.manifest().lostQuorum();
       if (lostQuorum.isPresent()) {
         throw new Refusal(Reason.UNAVAILABLE, lostQuorum.get());
       }
-      return tokens.authenticate(secret, deadline.get().atMost(Timing.LONG_TIMEOUT));
+      return read.apply(deadline.get().atMost(Timing.LONG_TIMEOUT));
     }
   }
 }

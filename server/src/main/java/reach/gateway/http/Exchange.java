@@ -60,6 +60,7 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   private static final Duration LIMIT_IN_OVERLOAD = Duration.ofSeconds(15);
 
   private final Context context;
+  private final String sender;
   private final Upload upload;
   private final AdmissionQueue queue;
   private final LongPredicate floodedSince;
@@ -85,10 +86,16 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
 
   /// Waits for a place in the queue. It reserves no memory yet, since the token is still unchecked.
   ///
+  /// @param sender from [Access#senderOf]
   /// @param floodedSince whether the gateway has turned queries away since a time
   /// @param cutOff whether the gateway has lost the catalog, which ends every wait
   Exchange(
-      Context context, AdmissionQueue queue, LongPredicate floodedSince, BooleanSupplier cutOff) {
+      Context context,
+      String sender,
+      AdmissionQueue queue,
+      LongPredicate floodedSince,
+      BooleanSupplier cutOff) {
+    this.sender = sender;
     this.cutOff = cutOff;
     this.floodedSince = floodedSince;
     this.context = context;
@@ -124,7 +131,7 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
             name -> upload.setAttribute(AccessLog.TOKEN, name));
     tokenName = String.valueOf(upload.getAttribute(AccessLog.TOKEN));
     // A later check may outlast the answer, after which Jetty has recycled the request.
-    tokenCheck = deadline -> caller = access.check(header, route, right, deadline, _ -> {});
+    tokenCheck = deadline -> access.checkAgain(caller(), header, route, right, deadline);
     knownTokenCheck = () -> access.refuseIfKnownToHaveEnded(caller());
   }
 
@@ -170,11 +177,9 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
     return arrivalNanos;
   }
 
-  /// The token as it was sent, since a request gets its place before its token is checked.
   @Override
   public String token() {
-    String header = String.valueOf(context.header(Header.AUTHORIZATION));
-    return header.substring(header.lastIndexOf(' ') + 1);
+    return sender;
   }
 
   /// The name of the token, once it has been checked. A query may ask after it was given up.

@@ -2,8 +2,10 @@ package reach.gateway.http;
 
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
+import io.javalin.http.Header;
 import io.javalin.http.staticfiles.Location;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -11,6 +13,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.EndPoint;
@@ -35,6 +38,7 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 import reach.api.Headers;
 import reach.cluster.NodeConfig;
+import reach.manifest.SignOn;
 
 /// The settings of Javalin and Jetty: the listener, threads, the page and its security headers.
 public final class JettySettings {
@@ -46,15 +50,20 @@ public final class JettySettings {
   private static final int ACCEPT_QUEUE = 4096;
   private static final int INPUT_BUFFER_BYTES = 64 << 10;
 
+  /// Enough for a JWT with 200 groups that are named by UUIDs.
+  private static final int HEADER_BYTES = 16 << 10;
+
   /// How long a connection is kept that brings nothing of use.
   public static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 
   public static final Duration CROWDED_IDLE_TIMEOUT = Duration.ofSeconds(2);
+  private static final String POLICY =
+      "default-src 'self'; img-src 'self' data:; object-src 'none'; base-uri 'none';"
+          + " form-action 'none'; frame-ancestors 'none'";
   private static final Map<String, String> SECURITY_HEADERS =
       Map.of(
-          "Content-Security-Policy",
-          "default-src 'self'; img-src 'self' data:; object-src 'none'; base-uri 'none';"
-              + " form-action 'none'; frame-ancestors 'none'",
+          Header.CONTENT_SECURITY_POLICY,
+          POLICY,
           "X-Content-Type-Options",
           "nosniff",
           "Referrer-Policy",
@@ -69,7 +78,8 @@ public final class JettySettings {
       NodeConfig config,
       @Nullable SSLContext tls,
       RequestLog log,
-      GracefulHandler requests) {
+      GracefulHandler requests,
+      Supplier<@Nullable SignOn> signOn) {
     javalin.startup.showJavalinBanner = false;
     javalin.startup.showOldJavalinVersionWarning = false;
     javalin.startup.startupWatcherEnabled = false;
@@ -93,14 +103,32 @@ public final class JettySettings {
     javalin.jetty.modifyServletContextHandler(
         handler -> handler.setErrorHandler(JettySettings::sendProblem));
 
-    javalin.routes.before(context -> SECURITY_HEADERS.forEach(context::header));
+    javalin.routes.before(
+        context -> {
+          SECURITY_HEADERS.forEach(context::header);
+          if (!context.path().startsWith("/v1/")) {
+            context.header(Header.CONTENT_SECURITY_POLICY, policyOfPage(signOn.get()));
+          }
+        });
     javalin.staticFiles.add("/web", Location.CLASSPATH);
     javalin.staticFiles.enableWebjars();
+  }
+
+  /// The page trades its code for a JWT at the issuer, and may call no other host.
+  private static String policyOfPage(@Nullable SignOn signOn) {
+    String endpoint = signOn == null ? null : signOn.published().tokenEndpoint();
+    if (endpoint == null) {
+      return POLICY;
+    }
+    URI url = URI.create(endpoint);
+    return "%s; connect-src 'self' %s://%s"
+        .formatted(POLICY, url.getScheme(), url.getRawAuthority());
   }
 
   private static ServerConnector connector(
       Server server, HttpConfiguration http, NodeConfig config, @Nullable SSLContext tls) {
     http.setInputBufferSize(INPUT_BUFFER_BYTES);
+    http.setRequestHeaderSize(HEADER_BYTES);
     // A cache takes about 110 KB for each connection that is used twice, however idle it is.
     http.setHeaderCacheSize(0);
     // No cache may take a header for one that differs from it only in case.

@@ -15,7 +15,7 @@ record RestoreGate(ManifestClient manifest) {
   /// What an operator needs meanwhile. None of it shows or changes pairs.
   private static final Pattern EXEMPT =
       Pattern.compile(
-          "/metrics|/v1/(status|fence|init|tokens|nodes|voters|upgrade|restores)(/.*)?");
+          "/metrics|/v1/(status|fence|init|tokens|sign-on|nodes|voters|upgrade|restores)(/.*)?");
 
   Router.Action guard(String path, Router.Action action) {
     return EXEMPT.matcher(path).matches() ? action : exchange -> answer(exchange, action);

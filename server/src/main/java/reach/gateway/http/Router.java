@@ -4,6 +4,7 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
+import io.javalin.http.Header;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.MethodNotAllowedResponse;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -92,6 +93,7 @@ public final class Router {
           try (var exchange =
               new Exchange(
                   context,
+                  access.senderOf(context.header(Header.AUTHORIZATION)),
                   queueOf.apply(context),
                   queues.queries()::overloadedSince,
                   () -> lostQuorum.get().isPresent())) {

@@ -142,26 +142,27 @@ public record QueryRoutes(Queries queries, ClusterName cluster) {
     SearchRequest search =
         Search.parse(Objects.requireNonNullElse(exchange.context().queryString(), ""));
     exchange.log(search);
-    if (search.like() != null) {
-      checkSeed(search.like().seed().allOf().getFirst(), exchange.caller());
-    }
+    Scope scope =
+        search.like() == null
+            ? exchange.caller().scope()
+            : scopeForSeed(search.like().seed().allOf().getFirst(), exchange.caller());
     return Reply.ok(
         solve(
                 exchange,
                 search.when(),
-                deadline ->
-                    queries.search(
-                        search, exchange.caller().scope(), exchange.tokenName(), deadline),
+                deadline -> queries.search(search, scope, exchange.tokenName(), deadline),
                 SegmentList::snapshot)
             .withCluster(cluster.get()));
   }
 
-  private static void checkSeed(String id, Caller caller) {
-    if (!caller.mayPlan()) {
+  private static Scope scopeForSeed(String id, Caller caller) {
+    Scope scope = caller.planScope();
+    if (scope == null) {
       throw new Refusal(Reason.FORBIDDEN, "a producer token may not search with like");
     }
-    if (!caller.scope().covers(id)) {
-      throw new Refusal(Reason.FORBIDDEN, caller.scope().objectionTo(id), List.of(id));
+    if (!scope.covers(id)) {
+      throw new Refusal(Reason.FORBIDDEN, scope.objectionTo(id), List.of(id));
     }
+    return scope;
   }
 }

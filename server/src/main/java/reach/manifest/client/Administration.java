@@ -32,6 +32,7 @@ import reach.manifest.Command;
 import reach.manifest.Layout;
 import reach.manifest.ManifestReader.ActiveSpec;
 import reach.manifest.Outcome;
+import reach.manifest.SignOn;
 import reach.manifest.Token;
 import reach.manifest.View;
 import reach.manifest.machine.ViewChanges;
@@ -221,6 +222,26 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
     submit(new Command.RevokeToken(token.get()), deadline);
     mark(UNMARKED, deadline);
     LOG.info("Revoked the token {}", name);
+  }
+
+  /// The setting in force, or null if it is off. Refuses in a cluster that cannot have one yet.
+  public @Nullable SignOn signOn(Deadline deadline) {
+    requireThirdLevel("sign-on", deadline);
+    return manifest.layout().view().signOn();
+  }
+
+  /// @param change gives the next setting from the one in force. Null stands for off.
+  public void changeSignOn(UnaryOperator<@Nullable SignOn> change, Deadline deadline) {
+    manifest.retrying(
+        deadline,
+        Reason.STALE,
+        () -> {
+          requireThirdLevel("sign-on", deadline);
+          View view = manifest.layout().view();
+          return submitAndMark(
+              new Command.SetSignOn(view.version(), change.apply(view.signOn())), deadline);
+        });
+    LOG.info("Changed sign-on");
   }
 
   private Optional<Token> findToken(String name, Deadline deadline) {

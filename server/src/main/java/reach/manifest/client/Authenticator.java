@@ -3,6 +3,7 @@ package reach.manifest.client;
 import java.util.Optional;
 import reach.base.Deadline;
 import reach.manifest.Token;
+import reach.manifest.View;
 
 /// Finds the token that has a secret, among those of the catalog.
 ///
@@ -18,6 +19,14 @@ public record Authenticator(ManifestClient manifest) {
       manifest.head(deadline);
     }
     return lastKnownToken(digest).filter(token -> !token.hasExpired());
+  }
+
+  /// Reads the catalog unless this node's view is under a second old, and returns that view.
+  public View recentView(Deadline deadline) {
+    if (manifest.tokensAreOld()) {
+      manifest.head(deadline);
+    }
+    return manifest.layout().view();
   }
 
   /// Whether the token with this [Token#sha256], which was once valid, is so no more. Never blocks.

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,7 @@ import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeSummary;
 import reach.manifest.Command;
 import reach.manifest.PrefixCover;
+import reach.manifest.Subject;
 import reach.manifest.View;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
@@ -32,6 +34,7 @@ import reach.wire.WireWriter;
 final class ChangeHistory {
   static final int MOST_ENTRIES = 100_000;
 
+  private static final int MOST_WRITERS = 2 * ViewChanges.MAX_TOKENS;
   private static final long MINUTE_MILLIS = 60_000;
   private static final Set<String> WRITES =
       Set.of(ChangeSummary.BATCHES, ChangeSummary.REPLACE, ChangeSummary.DETAILS);
@@ -46,6 +49,10 @@ final class ChangeHistory {
 
     /// Only a client's request has kinds.
     static Sender of(ChangeRequest request, View view) {
+      Subject subject = request.subject();
+      if (subject != null) {
+        return new Sender(subject.name(), idOf(String.valueOf(request.bearer())));
+      }
       return view.tokens().stream()
           .filter(token -> token.sha256().equals(request.bearer()))
           .map(token -> new Sender(token.name(), idOf(token.sha256())))
@@ -165,6 +172,10 @@ final class ChangeHistory {
     return times;
   }
 
+  long wallMillis() {
+    return wallMillis;
+  }
+
   /// Gives later changes this time. The first call also dates those that came with the upgrade.
   void stamp(long now) {
     if (wallMillis == 0) {
@@ -207,7 +218,18 @@ final class ChangeHistory {
     }
     if (WRITES.contains(summary.action())) {
       writers.put(sender.name, new Writer(wallMillis, isBatch ? number : open));
+      if (writers.size() > MOST_WRITERS) {
+        forgetIdlestSubject();
+      }
     }
+  }
+
+  /// Subjects are never revoked, so their number has no other limit.
+  private void forgetIdlestSubject() {
+    writers.entrySet().stream()
+        .filter(writer -> writer.getKey().startsWith(Subject.PREFIX))
+        .min(Comparator.comparingLong(writer -> writer.getValue().lastMillis))
+        .ifPresent(idlest -> writers.remove(idlest.getKey()));
   }
 
   /// For a token that has been revoked.

@@ -18,6 +18,8 @@ import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Kind;
 import reach.manifest.IdempotencyKey;
+import reach.manifest.SignOn;
+import reach.manifest.Subject;
 import reach.manifest.Token;
 import reach.manifest.Verdict;
 import reach.manifest.View;
@@ -35,7 +37,8 @@ import reach.wire.WireWriter;
 /// Busy senders would starve each other by this rule alone. So an overtaken change gets a [Turn].
 ///
 /// From format level 8, each team's token has a [Lane] of its own. Changes of tokens that have no
-/// segment in common neither bar nor wait for each other.
+/// segment in common neither bar nor wait for each other. The same holds for each grant with
+/// prefixes, but a change that relies on several grants is in the common lane.
 ///
 /// The mark leaps when the cluster is founded, restored or loses changes, and bars all before.
 ///
@@ -78,7 +81,7 @@ final class FenceTable {
   private long mark;
   private long leapedTo;
 
-  /// By [ChangeRequest#bearer], or [#COMMON].
+  /// By [ChangeRequest#bearer] or a grant's ID, or [#COMMON].
   private final TreeMap<String, Lane> lanes = new TreeMap<>();
 
   /// By open load. Copies share it, so it is replaced and never changed.
@@ -239,8 +242,12 @@ final class FenceTable {
   }
 
   private String laneOf(ChangeRequest request) {
-    String bearer = request.bearer();
-    return bearer != null && teams.containsKey(bearer) ? bearer : COMMON;
+    Subject subject = request.subject();
+    String name =
+        subject != null && subject.grants().size() == 1
+            ? subject.grants().getFirst()
+            : request.bearer();
+    return name != null && teams.containsKey(name) ? name : COMMON;
   }
 
   private Lane lane(String name) {
@@ -321,6 +328,12 @@ final class FenceTable {
       Token.Team team = token.team();
       if (team != null) {
         scopes.put(token.sha256(), new Scope(team.prefixes()));
+      }
+    }
+    SignOn signOn = view.signOn();
+    for (SignOn.Grant grant : signOn == null ? List.<SignOn.Grant>of() : signOn.grants()) {
+      if (grant.prefixes() != null) {
+        scopes.put(grant.id(), new Scope(grant.prefixes()));
       }
     }
     teams = scopes;

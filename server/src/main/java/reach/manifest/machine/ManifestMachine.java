@@ -53,10 +53,12 @@ import reach.manifest.Outcome;
 import reach.manifest.Progress;
 import reach.manifest.Regrouping;
 import reach.manifest.Restore;
+import reach.manifest.SignOn;
 import reach.manifest.Skip;
 import reach.manifest.Slot;
 import reach.manifest.Spool;
 import reach.manifest.Spools;
+import reach.manifest.Subject;
 import reach.manifest.Token;
 import reach.manifest.Verdict;
 import reach.manifest.View;
@@ -407,7 +409,7 @@ public final class ManifestMachine implements StateMachine {
           case Command.RaiseLevel raise -> raise.level();
           case Command.ChangeVoters _, Command.Forget _ -> 1;
           case Command.RevokeToken _, Command.SetDraining _, Command.SetDigestCase _ -> 1;
-          case Command.SetDigestForm _ -> 1;
+          case Command.SetDigestForm _, Command.SetSignOn _ -> 1;
           case Command.BeginRegrouping _, Command.CancelRegrouping _ -> 1;
           default -> 0;
         };
@@ -637,6 +639,9 @@ public final class ManifestMachine implements StateMachine {
         }
         change(ViewChanges.revokeToken(layout.view(), token));
       }
+      case Command.SetSignOn(long decidedOn, var signOn) ->
+          change(ViewChanges.setSignOn(layout.view(), decidedOn, signOn));
+      case Command.NoteIssuer noted -> change(ViewChanges.noteIssuer(layout.view(), noted));
       case Command.NoteBackup(long snapshot) -> {
         if (isRaised() && backedUp instanceof TreeSet<Long>) {
           backedUp = new LinkedHashSet<>(backedUp);
@@ -857,6 +862,13 @@ public final class ManifestMachine implements StateMachine {
 
   /// A gateway's own check may be long past, if it was paused or its command was held up.
   private Verdict judgeBearer(ChangeRequest request) {
+    Subject subject = request.subject();
+    if (subject != null) {
+      SignOn signOn = layout.view().signOn();
+      return signOn != null && signOn.allows(subject) && subject.endMillis() > changes.wallMillis()
+          ? Verdict.NEW
+          : Verdict.refuse(Reason.UNAUTHENTICATED, "the JWT has expired, or its grant has ended");
+    }
     String bearer = request.bearer();
     long ended = Objects.requireNonNullElse(tokensEndedMillis, 0L);
     return bearer == null

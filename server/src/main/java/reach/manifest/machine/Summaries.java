@@ -2,16 +2,21 @@ package reach.manifest.machine;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import reach.api.ExpiryRule;
+import reach.base.Words;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeSummary;
 import reach.manifest.Command;
 import reach.manifest.Expiry;
+import reach.manifest.SignOn;
 
 /// Words the changes that their senders do not sum up themselves.
 final class Summaries {
   private static final String SETTINGS = "settings";
   private static final String REGROUP = "regroup";
+  private static final int MOST_QUOTED = 2_000;
 
   private Summaries() {}
 
@@ -53,6 +58,7 @@ final class Summaries {
               "tokens", "issued %s (%s)".formatted(add.token().name(), add.token().role().label()));
       case Command.RevokeToken revoke ->
           new ChangeSummary("tokens", "revoked " + revoke.token().name());
+      case Command.SetSignOn(_, var signOn) -> new ChangeSummary("tokens", inWords(signOn));
       case Command.ChangeVoters(_, var add, var remove) ->
           new ChangeSummary(
               "voters",
@@ -74,5 +80,25 @@ final class Summaries {
           new ChangeSummary(SETTINGS, "form of digests of length " + set.length());
       default -> new ChangeSummary(SETTINGS, null);
     };
+  }
+
+  private static String inWords(@Nullable SignOn signOn) {
+    if (signOn == null) {
+      return "sign-on off";
+    }
+    String grants =
+        signOn.grants().stream()
+            .map(
+                grant ->
+                    "%s=%s%s"
+                        .formatted(
+                            grant.group(),
+                            grant.role().label(),
+                            grant.prefixes() == null
+                                ? ""
+                                : ":" + String.join(",", grant.prefixes())))
+            .collect(Collectors.joining(" "));
+    return "sign-on by %s for %s, granting %s"
+        .formatted(signOn.issuer(), signOn.audience(), Words.quoted(grants, MOST_QUOTED));
   }
 }

@@ -6,6 +6,7 @@ import static reach.base.Checks.require;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import reach.cluster.Role;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
 import reach.manifest.Layout;
+import reach.manifest.SignOn;
 import reach.manifest.Token;
 import reach.manifest.View;
 import reach.wire.FormatLevel;
@@ -226,6 +228,25 @@ public final class ViewChanges {
   static View revokeToken(View view, Token token) {
     var others = view.tokens().stream().filter(other -> !other.equals(token)).toList();
     return others.size() == view.tokens().size() ? view : view.withTokens(others);
+  }
+
+  static View setSignOn(View view, long decidedOn, @Nullable SignOn signOn) {
+    if (Objects.equals(view.signOn(), signOn)) {
+      return view;
+    }
+    if (decidedOn != view.version()) {
+      throw new Refusal(Reason.STALE, "sign-on may have changed");
+    }
+    return view.withSignOn(signOn);
+  }
+
+  static View noteIssuer(View view, Command.NoteIssuer noted) {
+    SignOn known = view.signOn();
+    return known != null
+            && known.issuer().equals(noted.issuer())
+            && known.published().equals(noted.from())
+        ? view.withSignOn(known.with(noted.to()))
+        : view;
   }
 
   static View recordLoss(View view, long era) {
