@@ -4,26 +4,45 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import reach.plan.pick.Shortlist;
+import reach.sketch.Lists;
 
 /// Tells segments from their near copies, by their columns. It reads nothing.
+///
+/// It is a similarity join with a prefix filter. A column's *prefix* is the half of its households
+/// that the fewest columns hold. Copies share a sixth of their households even there, so the
+/// households that are in thousands of columns are never followed.
 final class Copies {
   /// Two columns are copies if they share more than this part of the longer.
   private static final double SHARED = 2 / 3.0;
 
-  private static final int END = -1;
+  /// Households that more columns hold count as equally common.
+  private static final int MOST_HOLDERS = 127;
 
-  /// The lengths of the columns that were kept as originals.
-  private final IntArrayList lengths = new IntArrayList();
+  private final int[][] columns;
 
-  /// For each household, a linked list of the originals that hold it.
-  private final int[] heads;
+  /// For each household, how many of the columns hold it.
+  private final int[] holders;
 
-  private final IntArrayList originals = new IntArrayList();
-  private final IntArrayList links = new IntArrayList();
+  /// For each household, the originals that have it in their prefixes. Each list has room for all
+  /// its holders, and is filled up to its place in `ends`.
+  private final Lists originals;
 
-  private Copies(int households) {
-    heads = new int[households];
-    Arrays.fill(heads, END);
+  private final int[] ends;
+
+  /// For each original, what its prefix shares with the one that is being tested.
+  private final int[] shared;
+
+  /// For each household, one more than the last column that it was marked for.
+  private final int[] marks;
+
+  private Copies(int[][] columns, int households) {
+    this.columns = columns;
+    holders = new int[households];
+    Arrays.stream(columns).forEach(column -> Peeling.change(holders, column, 1));
+    originals = Lists.ofLengths(holders);
+    ends = originals.starts().clone();
+    shared = new int[columns.length];
+    marks = new int[households];
   }
 
   /// Whether some listed segments are at least this many, counting copies once. They are taken by
@@ -34,34 +53,72 @@ final class Copies {
     }
     int[] places = Arrays.stream(segments).map(list::placeOf).toArray();
     IntArrays.quickSort(places, list.byName);
-    var copies = new Copies(list.sample.numbered());
-    for (int i = 0; i < places.length && copies.lengths.size() < wanted; i++) {
-      if (!copies.isCopy(list.column(places[i]))) {
-        copies.keep(list.column(places[i]));
-      }
-    }
-    return copies.lengths.size() >= wanted;
+    int[][] columns = Arrays.stream(places).mapToObj(list::column).toArray(int[][]::new);
+    return areAtLeast(columns, list.sample.numbered(), wanted);
   }
 
-  private boolean isCopy(int[] column) {
-    int[] shared = new int[lengths.size()];
-    for (int household : column) {
-      for (int at = heads[household]; at != END; at = links.getInt(at)) {
-        int original = originals.getInt(at);
-        if (++shared[original] > SHARED * Math.max(column.length, lengths.getInt(original))) {
-          return true;
+  /// Whether so many columns are no copy of an earlier one that counts.
+  static boolean areAtLeast(int[][] columns, int households, int wanted) {
+    var copies = new Copies(columns, households);
+    int missing = wanted;
+    for (int at = 0; missing > 0 && missing <= columns.length - at; at++) {
+      missing -= copies.keepIfOriginal(at) ? 1 : 0;
+    }
+    return missing <= 0;
+  }
+
+  private boolean keepIfOriginal(int at) {
+    int[] prefix = prefixOf(columns[at]);
+    int[] entries = originals.entries();
+    IntArrayList close = new IntArrayList();
+    int least = (int) ((SHARED - 0.5) * columns[at].length) + 1;
+    Arrays.fill(shared, 0, at, 0);
+    for (int household : prefix) {
+      for (int i = originals.start(household), end = ends[household]; i < end; i++) {
+        if (++shared[entries[i]] == least) {
+          close.add(entries[i]);
         }
       }
     }
-    return false;
+    if (!close.isEmpty() && isCopyOfAny(at, close)) {
+      return false;
+    }
+    for (int household : prefix) {
+      entries[ends[household]++] = at;
+    }
+    return true;
   }
 
-  private void keep(int[] column) {
+  private int[] prefixOf(int[] column) {
+    int[] byHolders = new int[MOST_HOLDERS + 1];
     for (int household : column) {
-      links.add(heads[household]);
-      heads[household] = originals.size();
-      originals.add(lengths.size());
+      byHolders[Math.min(MOST_HOLDERS, holders[household])]++;
     }
-    lengths.add(column.length);
+    int most = 0;
+    int length = 0;
+    while (2 * length < column.length) {
+      length += byHolders[++most];
+    }
+    int[] prefix = new int[length];
+    for (int i = 0, kept = 0; kept < length; i++) {
+      prefix[kept] = column[i];
+      kept += Math.min(MOST_HOLDERS, holders[column[i]]) <= most ? 1 : 0;
+    }
+    return prefix;
+  }
+
+  private boolean isCopyOfAny(int at, IntArrayList others) {
+    for (int household : columns[at]) {
+      marks[household] = at + 1;
+    }
+    return others.intStream().anyMatch(other -> sharesMarked(at, columns[other]));
+  }
+
+  private boolean sharesMarked(int at, int[] other) {
+    int both = 0;
+    for (int household : other) {
+      both += marks[household] == at + 1 ? 1 : 0;
+    }
+    return both > SHARED * Math.max(columns[at].length, other.length);
   }
 }
