@@ -42,6 +42,9 @@ public final class Follower {
   /// twice the last.
   private static final double FIRST_SPRINT = 5;
 
+  /// The largest sprint should hold this many plans' households. Otherwise a [Race] costs less.
+  private static final int SPRINT_PLANS = 8;
+
   /// Each leg may read all the contenders' lists again, so the first sprint also costs at least
   /// this part of that.
   private static final double OF_THE_SUMS = 1 / 6.0;
@@ -103,6 +106,18 @@ public final class Follower {
         .admit()
         .map(degree -> new Follower(context, plan, degree).follow(Proof.PROMISED))
         .orElse(plan);
+  }
+
+  /// The same for a plan that lost its challenge, which needs no gate. It is left as it is if
+  /// sprints could hold too few of its picks.
+  public static Outcome checkBeaten(Context context, Outcome plan) {
+    Problem problem = context.problem;
+    long reach = Arrays.stream(plan.counts().gains()).skip(problem.include().length).sum();
+    double cost = Gains.costToOpen(problem, cutoffOf(problem, plan), problem.meanDegree());
+    return SPRINT_PLANS * reach <= Sprint.mostPairs(context)
+            && cost < MOST_COST * context.budgets.cheapPairs()
+        ? new Follower(context, plan, problem.meanDegree()).follow(CLOSE)
+        : plan;
   }
 
   /// A guess at what it would cost to follow greedy in place of a draft, in pairs.

@@ -69,8 +69,12 @@ final class Gains {
     problem = context.problem;
     Candidates pool = problem.pool();
     Optional<int[]> large = pool.largerThan((double) cutoff);
-    context.memory.hold(Memory.Use.RACE, BYTES_EACH * countOf(pool, large));
-    segments = large.orElseGet(() -> pool.all().toArray());
+    Optional<int[]> named =
+        large.isPresent() || startsFromSizes(problem)
+            ? large
+            : SampledContenders.above(context, cutoff);
+    context.memory.hold(Memory.Use.RACE, BYTES_EACH * countOf(pool, named));
+    segments = named.orElseGet(() -> pool.all().toArray());
     gains = new int[segments.length];
     boolean narrow = 2 * problem.targetBound() < (double) problem.population();
     double sprint = (narrow ? LAST_SPRINT_OF_FEW : 1) * lastSprint(context);
