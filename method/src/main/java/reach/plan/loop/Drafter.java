@@ -6,6 +6,7 @@ import reach.plan.Candidates;
 import reach.plan.Context;
 import reach.plan.Problem;
 import reach.plan.Ranking;
+import reach.plan.ReachCounter;
 import reach.plan.SegmentLists;
 import reach.plan.pick.Blocks;
 import reach.plan.pick.Draft;
@@ -79,6 +80,7 @@ final class Drafter {
   private static final double AHEAD = 3;
 
   private final Context context;
+  private final ReachCounter counter;
   private final Problem problem;
   private final Candidates pool;
   private final Budgets budgets;
@@ -88,7 +90,8 @@ final class Drafter {
 
   private boolean readEveryRow;
 
-  Drafter(Context context, SampleSize size, Sketcher sketcher, Handover handover) {
+  Drafter(Context context, ReachCounter counter, SampleSize size, Sketcher sketcher, Handover handover) {
+    this.counter = counter;
     this.context = context;
     this.size = size;
     problem = context.problem;
@@ -238,6 +241,11 @@ final class Drafter {
     if (last.field() instanceof Field.Rows || draft.uncovered() < wanted) {
       double enough = Math.min(wanted / sampler.households(), rate * REST_COVERED / draft.value());
       rate = Math.max(REST_OF_ROWS * rate, enough);
+    }
+    // A whole sample also counts the picks, so it costs no more than their exact count.
+    if (counter.isExactFor(draft.reach())
+        && sampler.households() * (degree + Screen.ROW_COST) < sketcher.cheapRows()) {
+      rate = 1;
     }
     // The same cap would hide the same households again.
     return (double) draft.sample().capped() > HIDDEN * draft.value()

@@ -162,14 +162,13 @@ public record Sampler(Context context, int[] fixed, double households) {
         pile.parts);
   }
 
+  /// The count comes first, since it leaves the open households for the census and the sketch.
   private List<Question> tallies(Arc arc, double censused) {
     Arc part = censused == 1 ? arc : arc.withLength((long) (censused * (double) arc.length()));
     Question census = new Question.Census(audience(), part);
     return fixed.length == 0
         ? List.of(census)
-        : List.of(
-            census,
-            new Question.Count(context.problem.audience(), new Segments.Ranked(fixed), arc));
+        : List.of(new Question.Count(context.problem.audience(), new Segments.Ranked(fixed), arc), census);
   }
 
   /// The pages that fit so far. The first always does.
@@ -213,12 +212,12 @@ public record Sampler(Context context, int[] fixed, double households) {
       households += more.stream().mapToLong(part -> part.marks().length).sum();
       context.memory.holdAtLeast(Memory.Use.SAMPLE, bytes());
       parts.addAll(more);
-      sheaf.addTally(0, degrees);
+      sheaf.addTally(page.tallies().size() - 1, degrees);
       if (fixed.length > 0) {
-        sheaf.addTally(1, covers);
+        sheaf.addTally(0, covers);
       }
       length += ((Stretch) page).arc().length();
-      censusLength += ((Question.Census) page.tallies().getFirst()).arc().length();
+      censusLength += ((Question.Census) page.tallies().getLast()).arc().length();
       return (double) pairs + LIGHT_PAGE * (double) added <= (double) budget;
     }
   }
