@@ -64,12 +64,16 @@ final class Contenders {
 
   /// From the sizes that the pool has noted.
   static Contenders bySize(Candidates pool, IntComparator byName) {
-    int[] noted = pool.leaders();
-    Contenders all = new Contenders(noted.length, byName);
-    for (int segment : noted) {
+    return bySize(pool, pool.leaders(), pool.cutoff(), byName);
+  }
+
+  /// The same for some ascending segments, beside which no candidate adds more than `rest`.
+  static Contenders bySize(Candidates pool, int[] some, long rest, IntComparator byName) {
+    Contenders all = new Contenders(some.length, byName);
+    for (int segment : some) {
       all.add(segment, pool.sizeBound(segment));
     }
-    all.rest = Entry.above(pool.cutoff());
+    all.rest = Entry.above(rest);
     return all;
   }
 

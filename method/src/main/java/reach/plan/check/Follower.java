@@ -45,6 +45,10 @@ public final class Follower {
   /// The largest sprint should hold this many plans' households. Otherwise a [Race] costs less.
   private static final int SPRINT_PLANS = 8;
 
+  /// A beaten plan gets all of greedy's reach if the first count costs under this many times
+  /// [reach.plan.Budgets#cheapPairs].
+  private static final double CHEAP_COST = 50;
+
   /// Each leg may read all the contenders' lists again, so the first sprint also costs at least
   /// this part of that.
   private static final double OF_THE_SUMS = 1 / 6.0;
@@ -108,16 +112,18 @@ public final class Follower {
         .orElse(plan);
   }
 
-  /// The same for a plan that lost its challenge, which needs no gate. It is left as it is if
-  /// sprints could hold too few of its picks.
+  /// The same for a plan that lost its challenge, which needs no gate. It is left to a [Race] if
+  /// it has few picks, or if sprints could hold too few of them.
   public static Outcome checkBeaten(Context context, Outcome plan) {
     Problem problem = context.problem;
     long reach = Arrays.stream(plan.counts().gains()).skip(problem.include().length).sum();
     double cost = Gains.costToOpen(problem, cutoffOf(problem, plan), problem.meanDegree());
-    return SPRINT_PLANS * reach <= Sprint.mostPairs(context)
-            && cost < MOST_COST * context.budgets.cheapPairs()
-        ? new Follower(context, plan, problem.meanDegree()).follow(CLOSE)
-        : plan;
+    double cheap = context.budgets.cheapPairs();
+    if (problem.slots() <= FEW_PICKS || SPRINT_PLANS * reach > Sprint.mostPairs(context) || cost > MOST_COST * cheap) {
+      return plan;
+    }
+    return new Follower(context, plan, problem.meanDegree())
+        .follow(cost < CHEAP_COST * cheap ? 1 : CLOSE);
   }
 
   /// A guess at what it would cost to follow greedy in place of a draft, in pairs.

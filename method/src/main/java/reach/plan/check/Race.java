@@ -126,6 +126,12 @@ public final class Race {
 
   /// The plan if it reaches `share` of what greedy does, and otherwise greedy's picks.
   public Outcome against(Outcome plan, double share) {
+    long cutoff = (long) (NEAR * (double) lowGain(plan));
+    if (plan.beaten() && problem.audience().isSelective() && cutoff < problem.pool().cutoff()) {
+      SampledContenders.above(context, cutoff)
+          .ifPresent(
+              some -> contenders = Contenders.bySize(problem.pool(), some, cutoff, problem.byName()));
+    }
     Entry horizon = Entry.above(lowGain(plan) - 1);
     int[] field = contenders.upTo(horizon, MAX_RACERS);
     isLong = !plan.beaten();

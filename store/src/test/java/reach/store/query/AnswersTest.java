@@ -80,6 +80,11 @@ class AnswersTest {
           var count = new Question.Count(target, new Segments.Ranked(new int[] {2, 1}), arc);
           // A count uses up its set of households, which the second must not see.
           model.check(store, 8, count, count);
+          // What it leaves serves the questions about those households.
+          Audience left = target.without(new int[] {2});
+          var some = new Question.Count(target, new Segments.Ranked(new int[] {2}), arc);
+          var rest = new Question.Count(left, new Segments.Ranked(new int[] {1}), arc);
+          model.check(store, 8, some, new Question.Census(left, arc), rest, rest, some);
         }
       }
     }

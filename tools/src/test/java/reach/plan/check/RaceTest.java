@@ -107,7 +107,7 @@ class RaceTest {
                     request,
                     names,
                     budgets,
-                    (context, counter) -> followed(context, counter, largest),
+                    (context, counter) -> followed(context, counter, largest ? context.problem.largest() : context.problem.include()),
                     shards -> shards);
             Followed found = product.answer(follower, Ask.seeded(seed)).outcome();
             String what = "catalog %d, %s".formatted(seed, request);
@@ -132,15 +132,64 @@ class RaceTest {
   private record Followed(Outcome plan, double bound) {}
 
   /// It asks for more than any plan has, so it ends only with greedy or with its allowance.
-  private static Followed followed(Context context, ReachCounter counter, boolean largest) {
+  private static Followed followed(Context context, ReachCounter counter, int[] picks) {
     Problem problem = context.problem;
-    int[] picks = largest ? problem.largest() : problem.include();
     var start = new Outcome(picks, counter.exactly(new Segments.Ranked(picks)), 0, 0);
     Outcome plan =
         problem.slots() == 0 || problem.pool().count() == 0
             ? start
             : new Follower(context, start, problem.meanDegree()).follow(2);
     return new Followed(plan, context.ceiling.greedy());
+  }
+
+  /// The largest segments lie outside the target, so sizes rule out no candidate.
+  @Test
+  void aFollowerNamesItsContendersFromASample() throws IOException {
+    SetSystem data = new SetSystem();
+    Random random = new Random(1);
+    int[] outside = data.fresh(20_000);
+    int[] target = data.fresh(200_000);
+    for (int i = 0; i < 100; i++) {
+      data.add("s/large/" + i, SetSystem.some(outside, 6_000, random));
+      data.add("s/fair/" + i, SetSystem.some(target, 1_500 + 10 * i, random));
+    }
+    for (int i = 0; i < 20_000; i++) {
+      data.add("s/small/" + i, SetSystem.some(target, 3, random));
+    }
+    // One household is in so many segments that its row is capped.
+    data.addToEach(Arrays.copyOf(target, 1));
+    PairSource source = data.add("target", target).source();
+    PlanRequest request = Ask.plan(40).from("s/").allOf("target").including("s/fair/3").request();
+    ExactGreedy.Plan greedy = new ExactGreedy(new PairIndex(source)).plan(request);
+    int[] start = IntStream.range(3, 43).map(i -> source.find("s/fair/" + i)).toArray();
+    var budgets =
+        new Budgets(20_000, 133, 1_024, 50_000, 16_000_000, 1_800_000, 3_000_000, 50, 500);
+    try (OneProcess product = load(source, dir)) {
+      var follower =
+          new Raced<>(
+              request,
+              new SourceNames(source),
+              budgets,
+              (context, counter) -> followed(context, counter, start),
+              FewRacers::new);
+      for (int seed = 0; seed < 10; seed++) {
+        Followed found = product.answer(follower, Ask.seeded(seed)).outcome();
+        assertThat(found.plan.picks()).isEqualTo(greedy.picks().toIntArray());
+        assertThat(found.bound).isGreaterThanOrEqualTo((double) greedy.reach());
+      }
+    }
+  }
+
+  private record FewRacers(Shards shards) implements Shards.Filter {
+    @Override
+    public List<Reply> ask(List<Question> questions) {
+      for (Question question : questions) {
+        if (question instanceof Question.Shares shares) {
+          assertThat(shares.racers()).isLessThan(200);
+        }
+      }
+      return shards.ask(questions);
+    }
   }
 
   /// Each chain's segments overlap only each other, and thousands tie at every step.
