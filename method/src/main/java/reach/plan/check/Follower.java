@@ -112,14 +112,16 @@ public final class Follower {
         .orElse(plan);
   }
 
-  /// The same for a plan that lost its challenge, which needs no gate. It is left to a [Race] if
-  /// it has few picks, or if sprints could hold too few of them.
+  /// The same for a plan that lost its challenge, which needs no gate. It is left to a [Race] if it
+  /// has few picks, or if sprints could hold too few of them.
   public static Outcome checkBeaten(Context context, Outcome plan) {
     Problem problem = context.problem;
     long reach = Arrays.stream(plan.counts().gains()).skip(problem.include().length).sum();
     double cost = Gains.costToOpen(problem, cutoffOf(problem, plan), problem.meanDegree());
     double cheap = context.budgets.cheapPairs();
-    if (problem.slots() <= FEW_PICKS || SPRINT_PLANS * reach > Sprint.mostPairs(context) || cost > MOST_COST * cheap) {
+    if (problem.slots() <= FEW_PICKS
+        || SPRINT_PLANS * reach > Sprint.mostPairs(context)
+        || cost > MOST_COST * cheap) {
       return plan;
     }
     return new Follower(context, plan, problem.meanDegree())

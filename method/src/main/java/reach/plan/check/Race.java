@@ -130,7 +130,8 @@ public final class Race {
     if (plan.beaten() && problem.audience().isSelective() && cutoff < problem.pool().cutoff()) {
       SampledContenders.above(context, cutoff)
           .ifPresent(
-              some -> contenders = Contenders.bySize(problem.pool(), some, cutoff, problem.byName()));
+              some ->
+                  contenders = Contenders.bySize(problem.pool(), some, cutoff, problem.byName()));
     }
     Entry horizon = Entry.above(lowGain(plan) - 1);
     int[] field = contenders.upTo(horizon, MAX_RACERS);

@@ -19,8 +19,8 @@ final class SampledContenders {
   /// a sixth of its gain is then ruled out as often as not.
   private static final double HITS = 1.4;
 
-  /// The rows may hold this many times [reach.plan.Budgets#cheapPairs], and this many pairs for each
-  /// candidate that a count would have to name.
+  /// The rows may hold this many times [reach.plan.Budgets#cheapPairs], and this many pairs for
+  /// each candidate that a count would have to name.
   private static final int MOST_ROWS = 10;
 
   private static final int PAIRS_PER_CANDIDATE = 2;
@@ -40,7 +40,9 @@ final class SampledContenders {
     Census census = new Census(context.source.census(sampler.audience(), arc).get(), arc.rate());
     int cap = context.firstCap(census.degree(context.budgets.leastCap()));
     double degree = census.degree(cap);
-    long most = Math.min((long) MOST_ROWS * context.budgets.cheapPairs(), PAIRS_PER_CANDIDATE * pool.count());
+    long most =
+        Math.min(
+            (long) MOST_ROWS * context.budgets.cheapPairs(), PAIRS_PER_CANDIDATE * pool.count());
     if ((double) census.count() * degree > (double) most) {
       return Optional.empty();
     }

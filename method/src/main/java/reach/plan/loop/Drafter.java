@@ -90,7 +90,12 @@ final class Drafter {
 
   private boolean readEveryRow;
 
-  Drafter(Context context, ReachCounter counter, SampleSize size, Sketcher sketcher, Handover handover) {
+  Drafter(
+      Context context,
+      ReachCounter counter,
+      SampleSize size,
+      Sketcher sketcher,
+      Handover handover) {
     this.counter = counter;
     this.context = context;
     this.size = size;

@@ -168,7 +168,9 @@ public record Sampler(Context context, int[] fixed, double households) {
     Question census = new Question.Census(audience(), part);
     return fixed.length == 0
         ? List.of(census)
-        : List.of(new Question.Count(context.problem.audience(), new Segments.Ranked(fixed), arc), census);
+        : List.of(
+            new Question.Count(context.problem.audience(), new Segments.Ranked(fixed), arc),
+            census);
   }
 
   /// The pages that fit so far. The first always does.

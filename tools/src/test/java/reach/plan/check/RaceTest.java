@@ -107,7 +107,11 @@ class RaceTest {
                     request,
                     names,
                     budgets,
-                    (context, counter) -> followed(context, counter, largest ? context.problem.largest() : context.problem.include()),
+                    (context, counter) ->
+                        followed(
+                            context,
+                            counter,
+                            largest ? context.problem.largest() : context.problem.include()),
                     shards -> shards);
             Followed found = product.answer(follower, Ask.seeded(seed)).outcome();
             String what = "catalog %d, %s".formatted(seed, request);
