@@ -1,13 +1,16 @@
 package reach.store.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.Arrays;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import reach.base.Refusal;
 import reach.wire.Simd;
 
 /// The vector loops over records give what their scalar twins do.
@@ -45,6 +48,78 @@ class VectorTwinsTest {
           .isEqualTo(Arrays.copyOf(expected, count));
     }
     assertThat(taken).isGreaterThan(SEEDS / 2);
+  }
+
+  @Test
+  void blocksEncodeToTheSameBytes() {
+    assumeTrue(Simd.ENABLED);
+    var vectors = new BlockFormat(true);
+    var scalars = new BlockFormat(false);
+    byte[] actual = new byte[BlockFormat.MAX_BYTES];
+    byte[] expected = new byte[BlockFormat.MAX_BYTES];
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var random = new Random(seed);
+      int usualBits = random.nextInt(56);
+      long[] records = new long[1 + random.nextInt(2 * BlockFormat.RECORDS)];
+      for (int i = 1; i < records.length; i++) {
+        int bits = random.nextInt(40) == 0 ? random.nextInt(56) : usualBits;
+        records[i] = records[i - 1] + 1 + random.nextLong(1L << bits);
+      }
+      int count = BlockFormat.fitting(records, 0, records.length, Long.MAX_VALUE);
+      int end = scalars.encode(records, 0, count, Long.MAX_VALUE, expected, 0);
+      assertThat(Arrays.copyOf(actual, vectors.encode(records, 0, count, Long.MAX_VALUE, actual, 0)))
+          .as("seed %d", seed)
+          .isEqualTo(Arrays.copyOf(expected, end));
+    }
+  }
+
+  @Test
+  void sidesOfAnyLengthMergeToTheirSumOrUnion() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var random = new Random(seed);
+      long[] a = evenRecords(random);
+      long[] b = evenRecords(random);
+      var union = new TreeSet<Long>();
+      LongStream.concat(Arrays.stream(a), Arrays.stream(b)).forEach(union::add);
+      assertThat(Merge.UNION.of(a, b)).as("seed %d", seed).isEqualTo(arrayOf(union));
+
+      long[] changes = withRemovalsOf(a, b);
+      union.removeIf(each -> Arrays.binarySearch(changes, each | Records.REMOVAL) >= 0);
+      assertThat(Merge.SUM.of(a, changes)).as("seed %d", seed).isEqualTo(arrayOf(union));
+      assertThat(Merge.SUM.of(changes, a)).as("seed %d", seed).isEqualTo(arrayOf(union));
+    }
+  }
+
+  @Test
+  void aSumRefusesAPairThatIsAddedTwiceWhereverItFalls() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var random = new Random(seed);
+      long[] a = evenRecords(random);
+      long[] changes = withRemovalsOf(a, evenRecords(random));
+      int[] removals =
+          IntStream.range(0, changes.length).filter(i -> Records.sign(changes[i]) < 0).toArray();
+      if (removals.length > 0) {
+        changes[removals[random.nextInt(removals.length)]] ^= Records.REMOVAL;
+        assertThatThrownBy(() -> Merge.SUM.of(a, changes), "seed %d", seed)
+            .isInstanceOf(Refusal.class);
+      }
+    }
+  }
+
+  private static long[] evenRecords(Random random) {
+    long pairs = 1L << (4 + random.nextInt(9));
+    return random.longs(random.nextInt(300), 0, pairs).map(n -> 2 * n).distinct().sorted().toArray();
+  }
+
+  /// Removes those of the changed pairs that are present, and adds the others.
+  private static long[] withRemovalsOf(long[] present, long[] changed) {
+    return Arrays.stream(changed)
+        .map(each -> Arrays.binarySearch(present, each) >= 0 ? each | Records.REMOVAL : each)
+        .toArray();
+  }
+
+  private static long[] arrayOf(TreeSet<Long> records) {
+    return records.stream().mapToLong(Long::longValue).toArray();
   }
 
   /// With one to four holes, so some have more stretches than the decoder can shift.

@@ -11,7 +11,7 @@ class LimitsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 20, 70, 200})
   void theCachesOfManyStoresTakeUnderAThirdOfTheirHeap(int stores) {
-    long listsAndRows = 2L * Integer.BYTES * Limits.of(HEAP_BYTES, stores).cachedInts(8);
+    long listsAndRows = 2L * Integer.BYTES * Limits.of(HEAP_BYTES, stores).cachedInts(false);
 
     assertThat(stores * listsAndRows).isPositive().isLessThan(HEAP_BYTES / 3);
   }
