@@ -46,7 +46,13 @@ final class Study {
   private List<PlanCosts.Cost> lastPlans = List.of();
 
   Study(
-      Path parent, Recipe recipe, Mix mix, Sharding sharding, int changesASecond, int expiringPercent, PrintWriter out) {
+      Path parent,
+      Recipe recipe,
+      Mix mix,
+      Sharding sharding,
+      int changesASecond,
+      int expiringPercent,
+      PrintWriter out) {
     this.sharding = sharding;
     this.out = out;
     Generator data = recipe.generator();

@@ -41,7 +41,8 @@ public final class VectorDecoder {
   /// For each byte, eight ints that begin with the places of its ones.
   private static final int[] ONES =
       IntStream.range(0, Byte.SIZE << Byte.SIZE)
-          .map(i -> Integer.numberOfTrailingZeros(Integer.expand(1 << i % Byte.SIZE, i / Byte.SIZE)))
+          .map(
+              i -> Integer.numberOfTrailingZeros(Integer.expand(1 << i % Byte.SIZE, i / Byte.SIZE)))
           .toArray();
 
   /// -1, and then the places of the ones in the unary lengths.

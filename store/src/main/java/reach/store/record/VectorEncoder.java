@@ -9,8 +9,8 @@ import static jdk.incubator.vector.VectorOperators.XOR;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 
-/// The vector twin of [BlockFormat#putGaps]. Appending bits is a chain that takes one code at a time,
-/// so neighbouring codes are first joined, for as long as each still fits one write.
+/// The vector twin of [BlockFormat#putGaps]. Appending bits is a chain that takes one code at a
+/// time, so neighbouring codes are first joined, for as long as each still fits one write.
 ///
 /// A *code* is a long with its length in the top byte, and its bits at the bottom.
 final class VectorEncoder {
@@ -39,7 +39,9 @@ final class VectorEncoder {
       LongVector width = value.lanewise(LEADING_ZEROS_COUNT).lanewise(XOR, 63);
       LongVector top = LongVector.broadcast(LONGS, 1).lanewise(LSHL, width);
       value.lanewise(XOR, top).or(width.lanewise(LSHL, MOST_BITS)).intoArray(gapCodes, i);
-      top.lanewise(LSHR, k).or(width.add(1 - k).lanewise(LSHL, MOST_BITS)).intoArray(lengthCodes, i);
+      top.lanewise(LSHR, k)
+          .or(width.add(1 - k).lanewise(LSHL, MOST_BITS))
+          .intoArray(lengthCodes, i);
     }
     int lengths = put(gapCodes, n, out, start + BlockFormat.HEADER);
     LittleEndian.putInt(out, start, BlockFormat.header(n, k, lengths - start));

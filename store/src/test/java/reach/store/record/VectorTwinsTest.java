@@ -67,7 +67,8 @@ class VectorTwinsTest {
       }
       int count = BlockFormat.fitting(records, 0, records.length, Long.MAX_VALUE);
       int end = scalars.encode(records, 0, count, Long.MAX_VALUE, expected, 0);
-      assertThat(Arrays.copyOf(actual, vectors.encode(records, 0, count, Long.MAX_VALUE, actual, 0)))
+      assertThat(
+              Arrays.copyOf(actual, vectors.encode(records, 0, count, Long.MAX_VALUE, actual, 0)))
           .as("seed %d", seed)
           .isEqualTo(Arrays.copyOf(expected, end));
     }
@@ -108,7 +109,12 @@ class VectorTwinsTest {
 
   private static long[] evenRecords(Random random) {
     long pairs = 1L << (4 + random.nextInt(9));
-    return random.longs(random.nextInt(300), 0, pairs).map(n -> 2 * n).distinct().sorted().toArray();
+    return random
+        .longs(random.nextInt(300), 0, pairs)
+        .map(n -> 2 * n)
+        .distinct()
+        .sorted()
+        .toArray();
   }
 
   /// Removes those of the changed pairs that are present, and adds the others.

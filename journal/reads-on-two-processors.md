@@ -1,0 +1,49 @@
+# Reads, merges and caches on two processors
+
+The aim was [still](bitmaps-and-pieces.md) two thirds of 0.8.0's CPU for the same requests at 200M pairs, and two fifths at 2B. **Both are missed.** No stored byte and no message changed.
+
+## How it was measured
+
+The planner's requests to one group of five were replayed against several builds in turn, in one process, during the benchmark's live changes, and timed by thread CPU. Every reply was equal but for its count of scanned pairs.
+The tools, with each constant as a switch, are in `98af4e79`, in the history. Each figure is one run, and differences under 3% are noise.
+
+**The earlier ratios were all of a Xeon with AVX-512. The whole benchmark runs on an EPYC with only AVX2, and nobody had replayed there.** On it the vector filter and the vector decoder gained nothing over their scalar twins (1.00 to 1.02 and 0.98 to 1.02).
+With the first row below, the store was 1.19 times cheaper than 0.8.0 at 200M, and 1.25 at 2B. Seventeen such processes shared 32 virtual cores.
+
+## Each change
+
+| times cheaper, on the EPYC | 200M | 2B |
+|---|---|---|
+| Merge with vectors | 1.03 | 1.02 |
+| A list or row that is not cached is reckoned at 2.5 µs, and not 0.8 and 1.2 | 1.00 | 1.07 |
+| Pieces of 64 to 128 pairs, and not twice that | 0.99 | 1.04 |
+| Keep a list whole only if half of it is wanted, and not a quarter | 1.00 | 1.03 |
+
+**Merging** takes a vector from each side, reverses one, and keeps the lower lanes. Those are the next records, and a bitonic network sorts them while the next loads go on. Twins are dropped by compressing.
+
+| ns a record, alone on the Xeon | scalar | AVX-512 | AVX2 |
+|---|---|---|---|
+| merging equal sides | 2.9 | 1.5 | 2.4 |
+| the same, when a tenth cancel | 4.8 | 1.6 | 3.7 |
+| encoding a block | 3.6 to 5.2 | 2.0 to 3.6 | 5.2 to 6.9, so not used |
+
+On the EPYC, applying a change fell from 379 to 360 ns at 200M, and flushing and merging from 226 to 189. At 2B they fell from 539 to 509, and from 180 to 148. That is 9% of both.
+
+**Encoding** joins neighbouring codes with vectors for as long as they fit a word, so that the serial loop has a half to a sixteenth as many. It writes the same bytes.
+
+**Decoding** found the ones of the unary lengths by compressing, which was 9% of the EPYC's time at 2B. AVX2 now takes them from a table, and any decoder stops at the range's end. With AVX2 on the Xeon, a block takes about 270 ns against 300, and a part of one 210 against 280.
+
+## What lost
+
+| times cheaper, on the EPYC | 200M | 2B | |
+|---|---|---|---|
+| Twice the heap for cached lists | 1.04 | 1.08 | It would take the heap's slack. So packing entries into 16 bits, which also adds a pass, was not built. |
+| 2.5 times for lists and twice for bitmaps, before the new constants | 1.03 | 1.28 | The same. |
+| Give the lists two thirds of the rows' cache | 0.86 | 1.03 | |
+| Three runs in a partition, and not five | 1.05 | 1.08 | At 200M a change then took 560 ns against 549. At 2B even four runs made it 963 against 657, over 28M changes. |
+| Pieces of 32 to 64 pairs; up to 8, 16 or 64 of them in a read | 0.98 to 1.01 | 0.97 to 1.02 | |
+| Bitmaps from one household in 12, or in 48 | 0.96 to 1.00 | 0.96 to 1.02 | |
+| Batches a quarter as large, or four times | 0.98 | 0.96, 0.97 | |
+| Other spans of recent changes, or none; larger deltas; when to rebase, to build a directory or to prefetch | 0.98 to 1.02 | 0.99 to 1.02 | |
+
+I expected a few of these constants to be well off. Only the costs were.
