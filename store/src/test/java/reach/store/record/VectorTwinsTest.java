@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.Arrays;
+import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -124,7 +125,7 @@ class VectorTwinsTest {
         .toArray();
   }
 
-  private static long[] arrayOf(TreeSet<Long> records) {
+  private static long[] arrayOf(NavigableSet<Long> records) {
     return records.stream().mapToLong(Long::longValue).toArray();
   }
 
