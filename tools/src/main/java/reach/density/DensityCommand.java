@@ -63,6 +63,12 @@ public final class DensityCommand implements Callable<Integer> {
   @Option(names = "--changes", description = "Scattered changes a second.")
   private int changes = 10_000;
 
+  @Option(
+      names = "--expiring",
+      paramLabel = "PERCENT",
+      description = "The share of the segments whose pairs have days of expiry.")
+  private int expiring;
+
   @Option(names = "--live-seconds", description = "How long the steps `live` and `replica` last.")
   private int liveSeconds = 1_200;
 
@@ -85,6 +91,7 @@ public final class DensityCommand implements Callable<Integer> {
         changes >= 100 && changes <= 1_000_000,
         "--changes must be 100 to 1,000,000, got " + changes);
     require(groups >= 1 && groups <= 400, "--groups must be 1 to 400, got " + groups);
+    require(expiring >= 0 && expiring <= 100, "--expiring must be 0 to 100, got " + expiring);
     Study study =
         new Study(
             dir,
@@ -92,6 +99,7 @@ public final class DensityCommand implements Callable<Integer> {
             mix,
             new Sharding(3 * groups, groups),
             changes,
+            expiring,
             requireNonNull(spec).commandLine().getOut());
     for (Step step : steps) {
       switch (step) {

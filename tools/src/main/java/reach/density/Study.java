@@ -46,13 +46,13 @@ final class Study {
   private List<PlanCosts.Cost> lastPlans = List.of();
 
   Study(
-      Path parent, Recipe recipe, Mix mix, Sharding sharding, int changesASecond, PrintWriter out) {
+      Path parent, Recipe recipe, Mix mix, Sharding sharding, int changesASecond, int expiringPercent, PrintWriter out) {
     this.sharding = sharding;
     this.out = out;
     Generator data = recipe.generator();
     dir = parent.resolve(recipe.shape() + "-" + recipe.pairs() + "-" + recipe.seed());
     names = new SourceNames(data);
-    batches = new Batches(data, changesASecond / LiveChanges.BATCHES_A_SECOND);
+    batches = new Batches(data, changesASecond / LiveChanges.BATCHES_A_SECOND, expiringPercent);
     workload = new Workload(data, mix);
   }
 
