@@ -1,5 +1,8 @@
 package reach.store.record;
 
+import org.jspecify.annotations.Nullable;
+import reach.wire.Simd;
+
 /// Up to 128 ascending records, of which the first is stored elsewhere. The caller checksums it.
 ///
 ///     1 byte   gaps that follow
@@ -25,6 +28,15 @@ public final class BlockFormat {
 
   private final long[] gaps = new long[RECORDS];
   private final long[] lengths = new long[RECORDS];
+  private final @Nullable VectorEncoder vectors;
+
+  public BlockFormat() {
+    this(Simd.ENABLED && VectorEncoder.isQuicker());
+  }
+
+  BlockFormat(boolean withVectors) {
+    vectors = withVectors ? new VectorEncoder() : null;
+  }
 
   /// How many of the records in `[from, to)` the next block can take; at least one.
   public static int fitting(long[] records, int from, int to, long mask) {
@@ -41,7 +53,11 @@ public final class BlockFormat {
     int n = count - 1;
     int bits = takeGaps(records, from, n, mask);
     int k = n == 0 ? 0 : Math.max(0, (bits - n / 2) / n);
-    return putGaps(n, k, out, start);
+    return vectors == null ? putGaps(n, k, out, start) : vectors.putGaps(gaps, n, k, out, start);
+  }
+
+  static int header(int gaps, int k, int offsetOfLengths) {
+    return gaps | k << 8 | offsetOfLengths << 16;
   }
 
   /// Returns their bits in all.
@@ -85,7 +101,7 @@ public final class BlockFormat {
     }
     lengths[unaryWords] = unary;
     at += (used + 7) >>> 3;
-    LittleEndian.putInt(out, start, n | k << 8 | (at - start) << 16);
+    LittleEndian.putInt(out, start, header(n, k, at - start));
     for (int i = 0; i <= unaryWords; i++) {
       LittleEndian.putLong(out, at + Long.BYTES * i, lengths[i]);
     }

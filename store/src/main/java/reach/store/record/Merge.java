@@ -67,8 +67,7 @@ public enum Merge {
     };
   }
 
-  /// Writes to `out` from `start`, and returns the end there. It works from both ends at once,
-  /// without branches, which gives the processor two independent chains.
+  /// Writes to `out` from `start`, and returns the end there.
   public int merge(
       long[] a, int aFrom, int aTo, long[] b, int bFrom, int bTo, long[] out, int start) {
     if (aTo - aFrom > UNEVEN * (long) (bTo - bFrom)) {
@@ -77,19 +76,28 @@ public enum Merge {
     if (bTo - bFrom > UNEVEN * (long) (aTo - aFrom)) {
       return insert(a, aFrom, aTo, b, bFrom, bTo, out, start);
     }
+    int end = start + aTo - aFrom + bTo - bFrom;
+    // A load by segment gives sequences that hardly overlap.
+    int lead = bFrom < bTo ? Records.gallop(a, aFrom, aTo, b[bFrom]) - aFrom : 0;
+    System.arraycopy(a, aFrom, out, start, lead);
+    if (Simd.ENABLED) {
+      VectorMerge.interleave(a, aFrom + lead, aTo, b, bFrom, bTo, out, start + lead);
+      return VectorMerge.combineTwins(this, out, start, end);
+    }
+    interleave(a, aFrom + lead, aTo, b, bFrom, bTo, out, start + lead);
+    return combineTwins(out, start, end, start);
+  }
+
+  /// Writes all the records of both in order. It works from both ends at once, without branches,
+  /// which gives the processor two independent chains.
+  static void interleave(
+      long[] a, int aFrom, int aTo, long[] b, int bFrom, int bTo, long[] out, int start) {
     int i = aFrom;
     int j = bFrom;
     int aEnd = aTo;
     int bEnd = bTo;
     int at = start;
-    int end = start + aTo - aFrom + bTo - bFrom;
-    int back = end;
-    // A load by segment gives sequences that hardly overlap.
-    if (j < bEnd) {
-      i = Records.gallop(a, i, aEnd, b[j]);
-      System.arraycopy(a, aFrom, out, at, i - aFrom);
-      at += i - aFrom;
-    }
+    int back = start + aTo - aFrom + bTo - bFrom;
     for (int steps; (steps = Math.min(aEnd - i, bEnd - j) / 2) > 0; ) {
       for (int stop = at + steps; at < stop; at++) {
         long lowB = b[j];
@@ -109,7 +117,6 @@ public enum Merge {
     }
     System.arraycopy(a, i, out, at, aEnd - i);
     System.arraycopy(b, j, out, at, bEnd - j);
-    return combineTwins(out, start, end);
   }
 
   /// Where to cut two or more sources, so that each side has about half of the records.
@@ -149,26 +156,16 @@ public enum Merge {
   }
 
   /// The bit in which two records of one pair may differ.
-  private long signBit() {
+  long signBit() {
     return this == SUM ? Records.REMOVAL : 0;
   }
 
-  private int combineTwins(long[] records, int start, int end) {
+  /// Moves the ascending records in `[from, end)` down to `start`, with each two of one pair
+  /// combined, and returns their end.
+  int combineTwins(long[] records, int from, int end, int start) {
     long signBit = signBit();
-    // Twins are rare, and the compiler vectorises this search for any.
-    long any = 0;
-    for (int i = start + 1; i < end; i++) {
-      any |= (records[i - 1] ^ records[i]) - signBit - 1;
-    }
-    if (any >= 0) {
-      return end;
-    }
-    int i = start;
-    while (i + 1 < end && (records[i] ^ records[i + 1]) > signBit) {
-      i++;
-    }
-    int kept = i;
-    for (; i < end; i++) {
+    int kept = start;
+    for (int i = from; i < end; i++) {
       if (i + 1 == end || (records[i] ^ records[i + 1]) > signBit) {
         records[kept++] = records[i];
       } else if (this == SUM) {
