@@ -10,22 +10,22 @@ import reach.store.SnapshotReader;
 /// journal/live-reads.md.
 final class Costs {
   /// For looking up one list.
-  static final double LIST = 800;
+  static final double LIST = reach.store.Tried.or("list", 800);
 
-  static final double PAIR = 8;
+  static final double PAIR = reach.store.Tried.or("pair", 8);
 
   /// For a segment that is asked for, even if it is empty here.
   static final double SEGMENT = 20;
 
   /// About how many of a plan's rounds use a target's lists or rows, once they are cached.
-  static final double ROUNDS = 3;
+  static final double ROUNDS = reach.store.Tried.or("rounds", 3);
 
-  private static final double ROW = 1_200;
+  private static final double ROW = reach.store.Tried.or("row", 1_200);
 
   /// For a list or row that is cached.
-  private static final double CACHED_LOOK_UP = 200;
+  private static final double CACHED_LOOK_UP = reach.store.Tried.or("clook", 200);
 
-  private static final double CACHED_PAIR = 3;
+  private static final double CACHED_PAIR = reach.store.Tried.or("cpair", 3);
 
   /// Many lists or rows are judged by about this many of them.
   private static final int SAMPLED = 64;

@@ -31,7 +31,7 @@ public final class BlockFormat {
   private final @Nullable VectorEncoder vectors;
 
   public BlockFormat() {
-    this(Simd.ENABLED && VectorEncoder.isQuicker());
+    this(Simd.ENABLED && VectorEncoder.isQuicker() && reach.store.Tried.or("ve", 1) == 1);
   }
 
   BlockFormat(boolean withVectors) {

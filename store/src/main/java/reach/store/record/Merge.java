@@ -15,8 +15,9 @@ public enum Merge {
   /// For a load's staged pairs, which are written without look-ups. Equal records become one.
   UNION;
 
+  static final boolean VM = reach.store.Tried.or("vm", 1) == 1;
   /// One side is this many times the other when a merge becomes an insertion.
-  private static final int UNEVEN = 4;
+  private static final int UNEVEN = reach.store.Tried.or("uneven", 4);
 
   /// The refusal for a pair whose records add up to neither 0 nor 1.
   public static Refusal badSum() {
@@ -80,7 +81,7 @@ public enum Merge {
     // A load by segment gives sequences that hardly overlap.
     int lead = bFrom < bTo ? Records.gallop(a, aFrom, aTo, b[bFrom]) - aFrom : 0;
     System.arraycopy(a, aFrom, out, start, lead);
-    if (Simd.ENABLED) {
+    if (VM) {
       VectorMerge.interleave(a, aFrom + lead, aTo, b, bFrom, bTo, out, start + lead);
       return VectorMerge.combineTwins(this, out, start, end);
     }

@@ -13,7 +13,7 @@ public final class RecordIndex {
   public static final int STAGE = 128;
 
   /// A bisection takes as long as putting this many records in a directory.
-  private static final int RECORDS_PER_SEARCH = 32;
+  private static final int RECORDS_PER_SEARCH = reach.store.Tried.or("dir", 32);
 
   /// A cell has about two to this power of records.
   private static final int CELL_BITS = 2;

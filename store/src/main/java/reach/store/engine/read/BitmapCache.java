@@ -16,7 +16,7 @@ import reach.store.engine.state.Recent;
 /// the common targets are among them, so they hold much of what plans read. Thread-safe.
 final class BitmapCache {
   /// A list with a pair for this many households takes more heap than a bitmap.
-  private static final int HOUSEHOLDS_A_PAIR = 24;
+  private static final int HOUSEHOLDS_A_PAIR = reach.store.Tried.or("dense", 24);
 
   /// And each of its buckets as much as this many pairs more.
   private static final int PAIRS_A_BUCKET = 4;

@@ -17,13 +17,13 @@ import reach.wire.Radix;
 /// then undone. For one thread.
 final class CachedReader {
   /// A list this short costs about as much to read whole as in part.
-  private static final int SHORT = 256;
+  private static final int SHORT = reach.store.Tried.or("short", 256);
 
   /// A longer one is kept whole if at least one part in this many is wanted.
-  private static final int MOST_WASTE = 4;
+  private static final int MOST_WASTE = reach.store.Tried.or("waste", 4);
 
   /// Or else in pieces, if at most this many are wanted. Longer reads would push the samples out.
-  private static final int MOST_PIECES = 4;
+  private static final int MOST_PIECES = reach.store.Tried.or("pieces", 4);
 
   /// Some of a batch's lists or rows, in ascending order, and their places in it.
   private static final class Selection {

@@ -8,10 +8,11 @@ import reach.store.tree.TreeName;
 public record Caches(PairCache lists, PairCache rows, BitmapCache bitmaps) {
   /// @param capacity half of all that they may take, in ints
   public static Caches of(IntSupplier capacity) {
+    int l = reach.store.Tried.or("l", 4), r = reach.store.Tried.or("r", 3), b = reach.store.Tried.or("b", 1);
     return new Caches(
-        new PairCache(TreeName.LISTS, capacity),
-        new PairCache(TreeName.ROWS, () -> capacity.getAsInt() / 4 * 3),
-        new BitmapCache(() -> capacity.getAsInt() / 4));
+        new PairCache(TreeName.LISTS, () -> capacity.getAsInt() / 4 * l),
+        new PairCache(TreeName.ROWS, () -> capacity.getAsInt() / 4 * r),
+        new BitmapCache(() -> capacity.getAsInt() / 4 * b));
   }
 
   public void clear() {

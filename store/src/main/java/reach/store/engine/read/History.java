@@ -37,9 +37,9 @@ import reach.store.tree.TreeName;
 /// many readers that have fallen behind take little more heap or time than one.
 public final class History {
   /// A span of recent snapshots is merged from this many narrower ones.
-  private static final int FAN_IN = 4;
+  private static final int FAN_IN = reach.store.Tried.or("fan", 4);
 
-  private static final int WIDEST_RECENT_SPAN = Math.powExact(FAN_IN, 6);
+  private static final int WIDEST_RECENT_SPAN = reach.store.Tried.or("widest", Math.powExact(FAN_IN, 6));
 
   /// A generation or delta is cut into 4 to 8 spans, unless they would have fewer snapshots than
   /// this.

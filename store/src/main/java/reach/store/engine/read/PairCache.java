@@ -60,7 +60,7 @@ final class PairCache {
   /// The ints that even an empty entry takes.
   static final int ENTRY_OVERHEAD = LOG + LEAST_SLACK;
 
-  private static final int STAGE = 64;
+  private static final int STAGE = reach.store.Tried.or("stage", 64);
 
   /// The ints in a line of the processor's cache.
   private static final int LINE = 16;
@@ -68,7 +68,7 @@ final class PairCache {
   private static final int LONGEST_DISTANCE = 1 << 30;
 
   /// Patching in a change for the next few readers takes as long as writing this many minors.
-  private static final int MINORS_A_CHANGE = 400;
+  private static final int MINORS_A_CHANGE = reach.store.Tried.or("rebase", 400);
 
   /// Passing over this many changes takes as long as patching one in.
   private static final int PASSED_A_CHANGE = 20;
@@ -79,6 +79,7 @@ final class PairCache {
   private static final double LEAST_SLACK_SHARE = 1.0 / 32;
   private static final double MOST_SLACK_SHARE = 1.0 / 4;
 
+  static final int TOUCH = reach.store.Tried.or("touch", 1 << 28);
   private final TreeName order;
   private final IntSupplier capacity;
   private final StampedLock lock = new StampedLock();
@@ -264,7 +265,7 @@ final class PairCache {
   private int touch(int from, int to) {
     int[] ints = ring.ints;
     int sum = ints[to - 1];
-    for (int at = from; at < to; at += LINE) {
+    for (int at = from; at < Math.min(to, from + TOUCH); at += LINE) {
       sum += ints[at];
     }
     return sum;

@@ -15,7 +15,7 @@ import reach.store.tree.TreeName;
 public record Delta(long first, long last, RecordIndex listIndex, RecordIndex rowIndex, long gained)
     implements Layer {
   /// Merges in memory delay the next snapshot, so they stay small.
-  private static final int LARGEST_MERGE = 1 << 20;
+  private static final int LARGEST_MERGE = reach.store.Tried.or("delta", 1 << 20);
 
   private static final long[] NONE = {};
 

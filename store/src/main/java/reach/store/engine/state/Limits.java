@@ -20,7 +20,7 @@ public record Limits(
     long filterRecords,
     long minLogBytes,
     int historyRuns) {
-  public static final int MAX_RUNS = 5;
+  public static final int MAX_RUNS = reach.store.Tried.or("runs", 5);
   public static final int MOST_BATCH_PAIRS = 1 << 18;
 
   private static final int MOST_MEMTABLE_RECORDS = 4_000_000;
