@@ -10,7 +10,7 @@ import reach.store.SnapshotReader;
 /// journal/live-reads.md.
 final class Costs {
   /// For looking up one list.
-  static final double LIST = reach.store.Tried.or("list", 800);
+  static final double LIST = reach.store.Tried.or("list", 2500);
 
   static final double PAIR = reach.store.Tried.or("pair", 8);
 
@@ -20,12 +20,12 @@ final class Costs {
   /// About how many of a plan's rounds use a target's lists or rows, once they are cached.
   static final double ROUNDS = reach.store.Tried.or("rounds", 3);
 
-  private static final double ROW = reach.store.Tried.or("row", 1_200);
+  private static final double ROW = reach.store.Tried.or("row", 2500);
 
   /// For a list or row that is cached.
-  private static final double CACHED_LOOK_UP = reach.store.Tried.or("clook", 200);
+  private static final double CACHED_LOOK_UP = reach.store.Tried.or("clook", 300);
 
-  private static final double CACHED_PAIR = reach.store.Tried.or("cpair", 3);
+  private static final double CACHED_PAIR = reach.store.Tried.or("cpair", 2);
 
   /// Many lists or rows are judged by about this many of them.
   private static final int SAMPLED = 64;

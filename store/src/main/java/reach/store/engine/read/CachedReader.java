@@ -20,7 +20,7 @@ final class CachedReader {
   private static final int SHORT = reach.store.Tried.or("short", 256);
 
   /// A longer one is kept whole if at least one part in this many is wanted.
-  private static final int MOST_WASTE = reach.store.Tried.or("waste", 4);
+  private static final int MOST_WASTE = reach.store.Tried.or("waste", 2);
 
   /// Or else in pieces, if at most this many are wanted. Longer reads would push the samples out.
   private static final int MOST_PIECES = reach.store.Tried.or("pieces", 4);

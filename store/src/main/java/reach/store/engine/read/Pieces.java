@@ -11,7 +11,7 @@ final class Pieces {
   static final int WHOLE = 1;
 
   /// A piece of an evenly spread list has half this many pairs or more, unless it is whole.
-  private static final int MOST_PAIRS = reach.store.Tried.or("psize", 256);
+  private static final int MOST_PAIRS = reach.store.Tried.or("psize", 128);
 
   private static final int MINOR_BITS = 31;
   private static final int KEY_STEP = 0x9E3779B1;
