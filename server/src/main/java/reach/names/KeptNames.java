@@ -1,5 +1,6 @@
 package reach.names;
 
+import reach.runtime.Stamps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,21 +21,22 @@ import reach.wire.WireWriter;
 ///     4 bytes   CRC32C of the text up to the mark
 ///     4 bytes   the same of the locators
 ///     4 bytes   CRC32C of everything above
+///
+/// Another file may hold the mark's entries and chain, a [stamp][Stamps], and their CRC32C.
 record KeptNames(long seed, Mark mark, int textChecksum, int locatorChecksum) {
   static final String TEXT = "text";
   static final String LOCATORS = "locators";
   static final String MARK = "mark";
+  static final String STAMP = "stamp";
 
   private static final Logger LOG = LoggerFactory.getLogger(KeptNames.class);
   private static final String SUBJECT = "the mark of the kept names";
   private static final int VERSION = 1;
 
-  /// What a folder claims to hold, or else no names and a new seed. The claim is used up, as the
-  /// copies will be.
-  static KeptNames takeFrom(Path folder) {
+  /// What a folder claims to hold, or else no names and a new seed.
+  static KeptNames readFrom(Path folder) {
     try {
       byte[] sealed = Files.readAllBytes(folder.resolve(MARK));
-      Files.delete(folder.resolve(MARK));
       var in = new WireReader(Checksum.unseal(sealed, SUBJECT));
       in.expectVersion(SUBJECT, VERSION);
       long seed = in.readLong();
@@ -43,6 +45,26 @@ record KeptNames(long seed, Mark mark, int textChecksum, int locatorChecksum) {
     } catch (IOException | Refusal _) {
       return new KeptNames(new SecureRandom().nextLong(), Mark.START, 0, 0);
     }
+  }
+
+  /// Whether a folder's stamp shows that the catalog's log begins with the mark's entries.
+  boolean isVouchedFor(Path folder, Stamps stamps) {
+    try {
+      var in = new WireReader(Checksum.unseal(Files.readAllBytes(folder.resolve(STAMP)), SUBJECT));
+      return in.readLong() == mark.entries()
+          && in.readLong() == mark.chain()
+          && stamps.holds(in.readBytes());
+    } catch (IOException | Refusal _) {
+      return false;
+    }
+  }
+
+  static byte[] stampFile(Mark mark, byte[] stamp) {
+    var out = new WireWriter();
+    out.writeLong(mark.entries());
+    out.writeLong(mark.chain());
+    out.writeBytes(stamp);
+    return Checksum.seal(out.toBytes());
   }
 
   byte[] toBytes() {

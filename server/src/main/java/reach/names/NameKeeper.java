@@ -2,6 +2,10 @@ package reach.names;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import reach.runtime.Stamps;
+import reach.base.Refusal;
+import reach.base.Deadline;
+import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -13,8 +17,9 @@ import org.slf4j.LoggerFactory;
 import reach.runtime.Disk;
 import reach.runtime.Timing;
 
-/// The thread that copies the scratch files, for the next start to take as its own. Only the copies
-/// have names, so nothing that is done to a running node's folder can change what it has mapped.
+/// The thread that copies the scratch files, for the next start to take as its own. Its first
+/// copies replace those that this start took. Only the copies then have names, so nothing that is
+/// done to a running node's folder can change what it has mapped.
 final class NameKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(NameKeeper.class);
 
@@ -37,7 +42,15 @@ final class NameKeeper {
   private final Copy locators;
   private final KeptOrders orders;
   private final Thread thread;
+  private final Stamps stamps;
+  private final Follower follower;
+
+  /// Of this process's own copies.
   private Mark kept = Mark.START;
+
+  private Mark stamped = Mark.START;
+  private byte[] stamp = {};
+  private boolean hasCleared;
 
   NameKeeper(
       Disk disk,
@@ -46,14 +59,17 @@ final class NameKeeper {
       Region text,
       Region locators,
       KeptOrders orders,
-      Supplier<Mark> reached) {
+      Stamps stamps,
+      Follower follower) {
+    this.stamps = stamps;
+    this.follower = follower;
     this.disk = disk;
     this.folder = folder;
     this.seed = seed;
     this.orders = orders;
     this.text = new Copy(text, folder.resolve(KeptNames.TEXT));
     this.locators = new Copy(locators, folder.resolve(KeptNames.LOCATORS));
-    thread = Thread.ofPlatform().name("keep-names").daemon().unstarted(() -> run(reached));
+    thread = Thread.ofPlatform().name("keep-names").daemon().unstarted(this::run);
   }
 
   void start() {
@@ -65,10 +81,13 @@ final class NameKeeper {
     thread.join();
   }
 
-  private void run(Supplier<Mark> reached) {
+  private void run() {
     try {
-      for (Duration pause = REST; ; pause = step(reached.get(), LEAST_NEW_NAMES)) {
-        Thread.sleep(pause);
+      for (Deadline rest = Deadline.after(REST); ; Thread.sleep(Timing.CHECK_PERIOD)) {
+        if (rest.passed()) {
+          rest = Deadline.after(step(follower.reached(), LEAST_NEW_NAMES));
+        }
+        renewStamp();
       }
     } catch (InterruptedException _) {
       // The gateway is stopping.
@@ -83,8 +102,10 @@ final class NameKeeper {
         extend(mark);
       } else if (kept.names() > 0) {
         requireRoom(kept);
+      } else if (!hasCleared && follower.taken().equals(Optional.of(Mark.START))) {
+        drop();
       }
-      return Timing.CHECK_PERIOD;
+      return Duration.ZERO;
     } catch (IOException | UncheckedIOException failure) {
       if (!Thread.currentThread().isInterrupted()) {
         LOG.debug("the names cannot be kept for the next start", failure);
@@ -94,20 +115,39 @@ final class NameKeeper {
     }
   }
 
+  /// Stamps the names on the disk, once they are known to be the catalog's.
+  synchronized void renewStamp() {
+    Mark onDisk = kept.names() > 0 || hasCleared ? kept : follower.taken().orElse(Mark.START);
+    if (onDisk.names() == 0 || (onDisk.equals(stamped) && !stamps.isOutdated(stamp))) {
+      return;
+    }
+    try {
+      byte[] renewed = stamps.make();
+      replace(KeptNames.STAMP, KeptNames.stampFile(onDisk, renewed));
+      stamp = renewed;
+      stamped = onDisk;
+    } catch (IOException | UncheckedIOException | Refusal failure) {
+      LOG.debug("the next start may have to read the whole name log", failure);
+    }
+  }
+
   private void extend(Mark mark) throws IOException, InterruptedException {
     if (kept.names() == 0) {
-      disk.delete(folder);
       disk.createFolder(folder);
     }
     text.extend(mark.textBytes(), mark);
     locators.extend(mark.locatorBytes(), mark);
-    Path unfinished = folder.resolve("unfinished");
-    disk.append(
-        unfinished, new KeptNames(seed, mark, text.checksum(), locators.checksum()).toBytes());
-    disk.sync(unfinished);
-    disk.rename(unfinished, folder.resolve(KeptNames.MARK));
-    disk.sync(folder);
+    replace(KeptNames.MARK, new KeptNames(seed, mark, text.checksum(), locators.checksum()).toBytes());
     kept = mark;
+  }
+
+  private void replace(String name, byte[] content) throws IOException {
+    Path unfinished = folder.resolve("unfinished");
+    disk.delete(unfinished);
+    disk.append(unfinished, content);
+    disk.sync(unfinished);
+    disk.rename(unfinished, folder.resolve(name));
+    disk.sync(folder);
   }
 
   private void requireRoom(Mark mark) throws IOException {
@@ -119,6 +159,8 @@ final class NameKeeper {
 
   private void drop() {
     kept = Mark.START;
+    stamped = Mark.START;
+    hasCleared = true;
     text.forget();
     locators.forget();
     try {
@@ -140,7 +182,19 @@ final class NameKeeper {
       this.file = file;
     }
 
+    /// The first copy is made under another name. An earlier process's mark fits it too.
     void extend(long end, Mark mark) throws IOException, InterruptedException {
+      if (bytes > 0) {
+        append(file, end, mark);
+        return;
+      }
+      Path first = file.resolveSibling(file.getFileName() + ".new");
+      disk.delete(first);
+      append(first, end, mark);
+      disk.rename(first, file);
+    }
+
+    private void append(Path file, long end, Mark mark) throws IOException, InterruptedException {
       while (bytes < end) {
         requireRoom(mark);
         long length = Math.min(PIECE_BYTES - bytes % PIECE_BYTES, end - bytes);

@@ -21,7 +21,12 @@ public interface Stamps {
   /// refuses if it cannot.
   byte[] make();
 
-  /// Whether every catalog that answers this process has all that a stamp stands for. Ask once one
-  /// has answered. A "no" proves nothing.
+  /// Whether any catalog that answers this process will have all that a stamp stands for. A "no"
+  /// proves nothing.
   boolean holds(byte[] stamp);
+
+  /// Whether a stamp that held, or that this process made, would no longer hold after a restart.
+  default boolean isOutdated(byte[] stamp) {
+    return false;
+  }
 }

@@ -6,6 +6,10 @@ import static reach.names.Samples.list;
 import static reach.names.Samples.names;
 import static reach.names.Samples.patient;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import reach.runtime.FixedStamps;
+import reach.runtime.Stamps;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -27,6 +31,7 @@ import reach.wire.Checksum;
 class KeptNamesTest {
   private MemoryCatalog catalog = new MemoryCatalog();
   private final Set<String> logged = new LinkedHashSet<>();
+  private Stamps stamps = Stamps.NONE;
   @TempDir Path dir;
 
   @Test
@@ -47,15 +52,50 @@ class KeptNamesTest {
 
   /// With 30M names and one core, the replay can keep plans waiting for over 30 s.
   @Test
-  @ExpectedToFail(
-      value = "a start uses up the copies, and makes them again only later",
-      withExceptions = AssertionError.class)
   void aRestartSoonAfterAnotherReplaysNothing() throws Exception {
     logAnew("a", "b");
     var _ = entriesReplayedByAStart();
     open().close();
 
     assertThat(entriesReplayedByAStart()).isZero();
+  }
+
+  @Test
+  void stampedNamesAreTakenWithoutReadingTheLog() throws Exception {
+    stamps = new FixedStamps("own");
+    logAnew("a", "b", "c");
+    assertThat(entriesReplayedByAStart()).isEqualTo(3);
+    log(List.of("d"));
+    int before = catalog.entriesRead();
+
+    assertThat(entriesReplayedByAStart()).isOne();
+    assertThat(catalog.entriesRead() - before).isOne();
+  }
+
+  @Test
+  void aStampOfAnotherCatalogOrOfOtherNamesVouchesForNothing() throws Exception {
+    stamps = new FixedStamps("first");
+    logAnew("a", "b", "c");
+    var _ = entriesReplayedByAStart();
+    byte[] firstStamp = Files.readAllBytes(kept(KeptNames.STAMP));
+
+    stamps = new FixedStamps("second");
+    logAnew("b", "a", "c");
+    assertThat(entriesReplayedByAStart()).isEqualTo(3);
+
+    stamps = new FixedStamps("first");
+    logAnew("a", "b", "c");
+    Files.write(kept(KeptNames.STAMP), firstStamp);
+    assertThat(entriesReplayedByAStart()).isEqualTo(3);
+  }
+
+  @Test
+  void theCopiesThatAStartGoesOnWithStayTheirOwnLength() throws Exception {
+    logAnew("a", "b");
+    var _ = entriesReplayedByAStart();
+    open().close();
+
+    assertThat(Files.size(kept(KeptNames.TEXT))).isLessThan(1_000);
   }
 
   @Test
@@ -88,12 +128,14 @@ class KeptNamesTest {
     }
   }
 
-  @Test
-  void damageToAnyByteOnlyCostsTheReplay(@TempDir Path sound) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damageToAnyByteOnlyCostsTheReplay(boolean stamped, @TempDir Path sound) throws Exception {
+    stamps = stamped ? new FixedStamps("own") : Stamps.NONE;
     logAnew("autos", "pets");
     assertThat(entriesReplayedByAStart()).isEqualTo(2);
     FileUtils.copyDirectory(kept("").toFile(), sound.toFile());
-    for (String file : List.of(KeptNames.TEXT, KeptNames.LOCATORS, KeptNames.MARK)) {
+    for (String file : List.of(KeptNames.TEXT, KeptNames.LOCATORS, KeptNames.MARK, KeptNames.STAMP)) {
       byte[] bytes = Files.readAllBytes(sound.resolve(file));
       for (int at = 0; at < bytes.length; at++) {
         byte[] flipped = bytes.clone();
@@ -110,8 +152,10 @@ class KeptNamesTest {
   }
 
   /// The copy of a damaged scratch file passes its own checksum.
-  @Test
-  void damageThatWasCopiedOnlyCostsTheReplay() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damageThatWasCopiedOnlyCostsTheReplay(boolean stamped) throws Exception {
+    stamps = stamped ? new FixedStamps("own") : Stamps.NONE;
     logAnew("a", "b", "c");
     assertThat(entriesReplayedByAStart()).isEqualTo(3);
     damageAsIfCopied(KeptNames.TEXT, 1);
@@ -128,7 +172,6 @@ class KeptNamesTest {
     logAnew("a", "b");
     assertThat(entriesReplayedByAStart()).isEqualTo(2);
     try (var dictionary = open()) {
-      assertThat(kept("")).isEmptyDirectory();
       assertHasTheLog(dictionary);
       dictionary.keepNow();
       Files.write(kept(KeptNames.TEXT), new byte[0]);
@@ -145,7 +188,7 @@ class KeptNamesTest {
     var spare = new AtomicLong(1_000);
     Disk disk = withSpare(spare);
     logAnew("a", "b");
-    try (var dictionary = new Dictionary(disk, dir, catalog, 10)) {
+    try (var dictionary = new Dictionary(disk, dir, catalog, stamps, 10)) {
       assertHasTheLog(dictionary);
       for (long bytes : new long[] {1_000, 40, 40, 1_000}) {
         spare.set(bytes);
@@ -159,7 +202,7 @@ class KeptNamesTest {
   void theOrdersGoTooAndAreNotWrittenIntoTheReserve() throws Exception {
     var spare = new AtomicLong(1L << 30);
     Path orders = dir.resolve("orders");
-    try (var dictionary = new Dictionary(withSpare(spare), dir, catalog, 80_000)) {
+    try (var dictionary = new Dictionary(withSpare(spare), dir, catalog, stamps, 80_000)) {
       for (int from = 0; from < 80_000; from += 20_000) {
         log(names(from, from + 20_000));
       }
@@ -196,7 +239,7 @@ class KeptNamesTest {
     byte[] bytes = Files.readAllBytes(kept(file));
     bytes[at] ^= 1;
     Files.write(kept(file), bytes);
-    KeptNames was = KeptNames.takeFrom(kept(""));
+    KeptNames was = KeptNames.readFrom(kept(""));
     int text = Checksum.of(Files.readAllBytes(kept(KeptNames.TEXT)));
     int locators = Checksum.of(Files.readAllBytes(kept(KeptNames.LOCATORS)));
     Files.write(
@@ -221,7 +264,7 @@ class KeptNamesTest {
   }
 
   private Dictionary open() throws IOException {
-    return Dictionary.open(dir, catalog);
+    return Dictionary.open(dir, catalog, stamps);
   }
 
   private Path kept(String file) {

@@ -14,15 +14,13 @@ import reach.wire.WireWriter;
 final class MarkStamps implements Stamps {
   private final CommitMarkStore marks;
   private final Supplier<Optional<String>> history;
-  private final Optional<String> firstHistory;
   private final LogPosition firstSeen;
 
   /// Make it before the node has heard from any other.
   MarkStamps(CommitMarkStore marks, Supplier<Optional<String>> history) {
     this.marks = marks;
     this.history = history;
-    firstHistory = history.get();
-    firstSeen = marks.saved().seen();
+    firstSeen = history.get().isPresent() ? marks.saved().seen() : LogPosition.NONE;
   }
 
   @Override
@@ -38,11 +36,20 @@ final class MarkStamps implements Stamps {
 
   @Override
   public boolean holds(byte[] stamp) {
+    return covers(firstSeen, stamp);
+  }
+
+  @Override
+  public boolean isOutdated(byte[] stamp) {
+    return !covers(marks.mark().seen(), stamp);
+  }
+
+  private boolean covers(LogPosition mark, byte[] stamp) {
     try {
       var in = new WireReader(stamp);
-      boolean sameHistory = firstHistory.equals(Optional.of(in.readText()));
+      boolean sameHistory = history.get().equals(Optional.of(in.readText()));
       var seen = new LogPosition(in.readLong(), in.readLong());
-      return sameHistory && seen.era() == firstSeen.era() && firstSeen.atLeast(seen);
+      return sameHistory && seen.era() == mark.era() && mark.atLeast(seen);
     } catch (Refusal _) {
       return false;
     }
