@@ -3,6 +3,7 @@ package reach;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.nio.file.Path;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -110,8 +111,20 @@ public final class Main {
     }
   }
 
-  public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+  public static void main(String[] args) throws Exception {
+    boolean isPlainNode = args.length == 2 && args[0].equals("node") && !args[1].startsWith("-");
+    System.exit(isPlainNode ? runNode(Path.of(args[1])) : commandLine().execute(args));
+  }
+
+  /// Describing every command to the parser would take a quarter of a node's start.
+  private static int runNode(Path folder) throws Exception {
+    Locale.setDefault(Locale.ROOT);
+    try {
+      return new NodeCommand(folder).call();
+    } catch (Refusal | IOException | UncheckedIOException failure) {
+      System.err.println("reach: " + describe(failure));
+      return 1;
+    }
   }
 
   /// Every command, with expected failures reported in one line and bugs with their stack trace.

@@ -40,6 +40,14 @@ public final class NodeCommand implements Callable<Integer> {
     String bind = ANY_INTERFACE;
   }
 
+  NodeCommand() {
+    this(Path.of(""));
+  }
+
+  public NodeCommand(Path folder) {
+    this.folder = folder;
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::halt);

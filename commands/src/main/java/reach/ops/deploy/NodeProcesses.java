@@ -3,6 +3,7 @@ package reach.ops.deploy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
+import java.util.ArrayList;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,18 +58,18 @@ public final class NodeProcesses {
       Files.move(log, folder.resolve(LOG_NAME + ".1"), REPLACE_EXISTING);
     }
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    List<String> command = new ArrayList<>(List.of("bash", "-c", DETACH, "reach", java));
+    // The launcher sets this if `reach prepare` has made a cache.
+    System.getenv().getOrDefault("REACH_CACHE_OPTIONS", "").lines().forEach(command::add);
+    command.addAll(
+        List.of(
+            "--add-modules=jdk.incubator.vector",
+            "@" + JvmOptions.NAME,
+            MAIN_CLASS,
+            "node",
+            folder.toString()));
     ProcessBuilder builder =
-        new ProcessBuilder(
-                "bash",
-                "-c",
-                DETACH,
-                "reach",
-                java,
-                "--add-modules=jdk.incubator.vector",
-                "@" + JvmOptions.NAME,
-                MAIN_CLASS,
-                "node",
-                folder.toString())
+        new ProcessBuilder(command)
             .directory(folder.toFile())
             .redirectError(ProcessBuilder.Redirect.DISCARD);
     // Not on the command line, of which the system shows other processes only the start.
