@@ -1,17 +1,24 @@
 package reach.ops;
 
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import reach.api.DigestForm;
 import reach.api.DigestSettings;
 import reach.api.DigestText;
+import reach.base.Deadline;
+import reach.base.Refusal;
 import reach.cli.ConnectionOptions;
 import reach.client.ReachClient;
+import reach.control.NodeAgent;
+import reach.manifest.ClusterStatus;
 import reach.manifest.LoadDigests;
+import reach.runtime.Timing;
 
 /// `reach upgrade`.
 @Command(
@@ -24,10 +31,28 @@ public final class UpgradeCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ConnectionOptions connection;
 
+  @Option(
+      names = "--next",
+      description =
+          "Only wait until the cluster is healthy, and list the nodes to restart on this release"
+              + " next: a whole failure domain, if it can spare one. It lists none at the end.")
+  private boolean next;
+
+  @Option(
+      names = "--wait-seconds",
+      paramLabel = "S",
+      description = "How long --next waits. Restarted shard nodes read all their data first.")
+  private int waitSeconds = 7_200;
+
   @Override
-  public Integer call() {
+  public Integer call() throws InterruptedException {
     try (ReachClient client = connection.open()) {
       PrintWriter out = spec.commandLine().getOut();
+      if (next) {
+        UpgradeOrder.next(awaitHealth(client), NodeAgent.VERSION)
+            .forEach(node -> out.println(node.name()));
+        return 0;
+      }
       out.printf("The cluster is at format level %d.%n", client.upgrade());
       if (lacksAForm(client.digests())) {
         out.println(
@@ -36,6 +61,32 @@ public final class UpgradeCommand implements Callable<Integer> {
                 + " not converted, and one digest in both can count twice.");
       }
       return 0;
+    }
+  }
+
+  private ClusterStatus awaitHealth(ReachClient client) throws InterruptedException {
+    Deadline deadline = Deadline.after(Duration.ofSeconds(waitSeconds));
+    Deadline report = Deadline.after(Timing.LOG_PERIOD);
+    while (true) {
+      String trouble;
+      try {
+        ClusterStatus status = StatusCommand.fetch(client);
+        if (status.healthy()) {
+          return status;
+        }
+        trouble = StatusText.troubles(status);
+      } catch (Refusal refusal) {
+        if (!refusal.reason().retryable()) {
+          throw refusal;
+        }
+        trouble = refusal.detail();
+      }
+      deadline.check("a healthy cluster: " + trouble);
+      if (report.passed()) {
+        spec.commandLine().getErr().println("Waiting: " + trouble);
+        report = Deadline.after(Duration.ofMinutes(1));
+      }
+      Thread.sleep(Timing.CHECK_PERIOD);
     }
   }
 

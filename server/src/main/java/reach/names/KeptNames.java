@@ -1,6 +1,5 @@
 package reach.names;
 
-import reach.runtime.Stamps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.security.SecureRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Refusal;
+import reach.runtime.Stamps;
 import reach.wire.Checksum;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;

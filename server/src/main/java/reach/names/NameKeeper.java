@@ -2,19 +2,18 @@ package reach.names;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import reach.runtime.Stamps;
-import reach.base.Refusal;
-import reach.base.Deadline;
-import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.function.Supplier;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.base.Deadline;
+import reach.base.Refusal;
 import reach.runtime.Disk;
+import reach.runtime.Stamps;
 import reach.runtime.Timing;
 
 /// The thread that copies the scratch files, for the next start to take as its own. Its first
@@ -137,7 +136,8 @@ final class NameKeeper {
     }
     text.extend(mark.textBytes(), mark);
     locators.extend(mark.locatorBytes(), mark);
-    replace(KeptNames.MARK, new KeptNames(seed, mark, text.checksum(), locators.checksum()).toBytes());
+    replace(
+        KeptNames.MARK, new KeptNames(seed, mark, text.checksum(), locators.checksum()).toBytes());
     kept = mark;
   }
 

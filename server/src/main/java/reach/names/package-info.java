@@ -2,8 +2,8 @@
 /// catalog's name log, so it is the same on every node. Numbers never decide a tie.
 ///
 /// One thread adds names, and any number read without a lock. What is kept on the disk only saves
-/// work: a start checks the kept names against the whole log, unless a stamp shows that the
-/// catalog has lost nothing since they were kept.
+/// work: a start checks the kept names against the whole log, unless a stamp shows that the catalog
+/// has lost nothing since they were kept.
 @NullMarked
 package reach.names;
 

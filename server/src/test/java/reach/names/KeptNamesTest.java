@@ -6,10 +6,6 @@ import static reach.names.Samples.list;
 import static reach.names.Samples.names;
 import static reach.names.Samples.patient;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import reach.runtime.FixedStamps;
-import reach.runtime.Stamps;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -23,8 +19,11 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reach.runtime.Disk;
+import reach.runtime.FixedStamps;
+import reach.runtime.Stamps;
 import reach.runtime.SystemDisk;
 import reach.wire.Checksum;
 
@@ -135,7 +134,8 @@ class KeptNamesTest {
     logAnew("autos", "pets");
     assertThat(entriesReplayedByAStart()).isEqualTo(2);
     FileUtils.copyDirectory(kept("").toFile(), sound.toFile());
-    for (String file : List.of(KeptNames.TEXT, KeptNames.LOCATORS, KeptNames.MARK, KeptNames.STAMP)) {
+    for (String file :
+        List.of(KeptNames.TEXT, KeptNames.LOCATORS, KeptNames.MARK, KeptNames.STAMP)) {
       byte[] bytes = Files.readAllBytes(sound.resolve(file));
       for (int at = 0; at < bytes.length; at++) {
         byte[] flipped = bytes.clone();
