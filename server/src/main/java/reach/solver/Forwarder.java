@@ -85,6 +85,7 @@ final class Forwarder<Q, A> {
   private final Class<A> answerType;
   private final Local<Q, A> local;
   private final BooleanSupplier warm;
+  private final Consumer<Deadline> beforeChoosing;
 
   /// Until then the others are taken to be full too, since asking would double what a flood costs.
   private volatile Deadline othersFullUntil = Deadline.after(Duration.ZERO);
@@ -92,6 +93,19 @@ final class Forwarder<Q, A> {
   /// @param warm false while this gateway is starting
   Forwarder(
       Routes routes, String method, Class<A> answerType, Local<Q, A> local, BooleanSupplier warm) {
+    this(routes, method, answerType, local, warm, _ -> {});
+  }
+
+  /// @param beforeChoosing may wait until it is clear which gateway can answer first. The query
+  ///   keeps the place of its arrival, ahead of the copies that its client sends meanwhile.
+  Forwarder(
+      Routes routes,
+      String method,
+      Class<A> answerType,
+      Local<Q, A> local,
+      BooleanSupplier warm,
+      Consumer<Deadline> beforeChoosing) {
+    this.beforeChoosing = beforeChoosing;
     this.warm = warm;
     this.routes = routes;
     this.method = method;
@@ -160,6 +174,7 @@ final class Forwarder<Q, A> {
   /// soon gives new snapshots a solver that runs.
   A answer(Q request, When when, String token, Deadline deadline) {
     Arrival arrival = Arrival.now(token);
+    beforeChoosing.accept(deadline);
     Optional<A> sooner =
         warm.getAsBoolean() ? Optional.empty() : answerElsewhere(request, token, deadline);
     if (sooner.isPresent()) {
