@@ -9,7 +9,8 @@
 | A sorted feed was refused if a commit went on in the next part. | A file's end left only hashes of the adds. | It is now a pause too. |
 | `_COMMIT_VERSION` was not seen. | The name was compared exactly. | It is matched as other columns are. |
 
-**Still open.** With the column dropped, the sorted feed loaded 792 of its 990 pairs, and the unsorted one 1,090. A swap in one commit has the same rows as a move and its reversal in two.
-Refusing a pair that is added and later removed would catch the first, but also refuse every plain log of `insert` and `delete`. So the file's order stands, and it is a known issue.
+**Without the column.** With the column dropped, the sorted feed loaded 792 of its 990 pairs, and the unsorted one 1,090. A swap in one commit has the same rows as a move and its reversal in two.
+At first the file's order stood, since refusing would also turn away plain logs of `insert` and `delete`. But that lost pairs in silence, and such a log can say `add`, as 0.8.0 required. Now a pair that Delta's words both add and remove ends the load, in either order, before its second row is sent.
+Leaving such a pair as it was would be right for a feed that is loaded once, but wrong for one that overlaps the last load, and would hold every row until the end.
 
 **Tests.** `FeedsTest` and `ParquetTest`.

@@ -108,6 +108,11 @@ final class Batcher {
     }
   }
 
+  /// Refuses a last row that only the input's end shows to be bad.
+  void checkEnd() {
+    commits.end(appender);
+  }
+
   /// Sends every row.
   void finish() {
     commits.send(appender);

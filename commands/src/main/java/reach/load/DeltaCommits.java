@@ -20,7 +20,8 @@ import reach.load.row.RowChange;
 ///
 /// A commit's rows come in any order, and a pair that it both removes and adds stays. So its rows
 /// are held, and its removals go first, less those of pairs that it adds. Without versions, a
-/// commit is taken to be some preimages and the postimages after them.
+/// commit is taken to be some preimages and the postimages after them, and only what is left of
+/// them must pass the check of [UnorderedPairs].
 ///
 /// Other feeds say `delete` too, and keep the order of their rows. So the versions must be in order
 /// only once a row has a word that is Delta's alone.
@@ -41,6 +42,8 @@ final class DeltaCommits {
   /// The adds of this commit that have been passed on, and so can no longer follow a removal.
   private LongSet passed = new LongOpenHashSet();
 
+  private final UnorderedPairs unordered;
+  private boolean holdsUnversioned;
   private long version = NO_VERSION;
   private Op last = Op.ADD;
   private boolean hadPostimageFirst;
@@ -54,6 +57,7 @@ final class DeltaCommits {
   DeltaCommits(int mostHeld, int mostRemembered) {
     this.mostHeld = mostHeld;
     this.mostRemembered = mostRemembered;
+    unordered = new UnorderedPairs(mostRemembered);
   }
 
   /// Takes one row's pairs, or refuses them all.
@@ -72,10 +76,15 @@ final class DeltaCommits {
       passed = passed.isEmpty() ? passed : new LongOpenHashSet();
     }
     last = op;
+    if (row.version() == NO_VERSION && (op == Op.INSERT || op == Op.DELETE)) {
+      pairs.forEach(op == Op.INSERT ? unordered::add : unordered::remove);
+    }
+    unordered.refuseIfInDoubt();
     if (row.version() == NO_VERSION && !isUpdate) {
       pairs.forEach(out);
       return;
     }
+    holdsUnversioned = row.version() == NO_VERSION;
     if (op.adds()) {
       adds.addAll(pairs);
     } else {
@@ -128,6 +137,12 @@ final class DeltaCommits {
     }
   }
 
+  /// For the end of an input, whose last update no later row has had checked.
+  void end(Consumer<PairChange> out) {
+    send(out);
+    unordered.refuseIfInDoubt();
+  }
+
   /// Sends the rows that are held, and keeps only hashes of the adds.
   private void release(Consumer<PairChange> out) {
     send(out);
@@ -142,13 +157,29 @@ final class DeltaCommits {
 
   /// Passes on the rows that wait. Their commit may still go on, as in the next file.
   void send(Consumer<PairChange> out) {
+    List<PairChange> unsent = adds.subList(sentAdds, adds.size());
+    Set<String> kept = new HashSet<>();
     if (!removals.isEmpty()) {
       Set<String> added = new HashSet<>();
       adds.forEach(add -> added.add(keyOf(add)));
-      removals.stream().filter(removal -> !added.contains(keyOf(removal))).forEach(out);
-      removals.clear();
+      removals.stream().map(DeltaCommits::keyOf).filter(added::contains).forEach(kept::add);
+      removals.removeIf(removal -> kept.contains(keyOf(removal)));
     }
-    adds.subList(sentAdds, adds.size()).forEach(out);
+    if (holdsUnversioned) {
+      removals.forEach(unordered::remove);
+      for (PairChange add : unsent) {
+        if (kept.contains(keyOf(add))) {
+          unordered.keep(add);
+        } else {
+          unordered.add(add);
+        }
+      }
+    }
+    if (!unordered.isInDoubt()) {
+      removals.forEach(out);
+      unsent.forEach(out);
+    }
+    removals.clear();
     sentAdds = adds.size();
   }
 

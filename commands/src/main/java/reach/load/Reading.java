@@ -134,6 +134,7 @@ final class Reading {
       var schema = new Schema(ready, options, export.partitions());
       RowReader.read(ready, schema, rows);
       codes = schema.finish();
+      rows.batcher.checkEnd();
       return null;
     } catch (BadInput e) {
       String place = rows.position == 0 ? "" : ", %s %d".formatted(rows.unit, rows.position);

@@ -18,12 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.load.row.Op;
 import reach.load.row.RowChange;
 
@@ -146,12 +146,12 @@ class FeedsTest {
         a,h3,update_preimage
         b,h2,update_postimage
         a,h3,update_postimage
-        b,h2,update_preimage
-        c,h2,update_postimage
-        a,h1,delete
+        b,h4,update_preimage
+        c,h4,update_postimage
+        a,h3,delete
         """;
     assertThat(Loaded.text(UNVERSIONED + rows, OP).saved())
-        .containsExactly("a>h1", "a>h1", "-a>h2", "b>h2", "a>h3", "-b>h2", "c>h2", "-a>h1");
+        .containsExactly("a>h1", "a>h1", "-a>h2", "b>h2", "a>h3", "-b>h4", "c>h4", "-a>h3");
   }
 
   @Test
@@ -231,19 +231,82 @@ class FeedsTest {
     assertThat(Loaded.of(loader).saved()).containsExactly("a>h1", "-a>h2");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "h1,update_preimage h2,update_postimage h2,update_preimage h1,update_postimage",
+        "h1,insert h2,insert h1,delete",
+        "h1,delete h1,insert",
+        "h1,delete h1,update_preimage h1,update_postimage",
+        "h1,insert h1,update_preimage"
+      })
+  void withoutVersionsAPairThatIsBothAddedAndRemovedSavesNothing(String rows) {
+    String csv = UNVERSIONED + "a," + rows.replace(" ", "\na,") + "\n";
+    assertThat(Loaded.text(csv, OP).refusal())
+        .contains("both added and removed", "_commit_version");
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "Without versions, one commit cannot be told from two",
-      withExceptions = AssertionError.class)
-  void aSwapKeepsBothPairsWithoutVersions() {
-    String swap =
-        """
-        a,h1,update_preimage
-        a,h2,update_postimage
-        a,h2,update_preimage
-        a,h1,update_postimage
-        """;
-    assertThat(Loaded.text(UNVERSIONED + swap, OP).saved()).doesNotContain("-a>h2");
+  void withoutVersionsAFeedInAnyOrderIsLoadedRightOrRefused() {
+    var random = new Random(3);
+    int accepted = 0;
+    for (int trial = 0; trial < 300; trial++) {
+      Set<String> table = new TreeSet<>(List.of("0", "1", "2", "3", "4", "5"));
+      Set<String> loaded = new HashSet<>(table);
+      List<String> changes = new ArrayList<>();
+      for (int step = 0; step < 4; step++) {
+        String from = List.copyOf(table).get(random.nextInt(table.size()));
+        String to = random.nextInt(3) == 0 ? from : String.valueOf(random.nextInt(12));
+        if (random.nextBoolean() && (to.equals(from) || !table.contains(to))) {
+          table.remove(from);
+          table.add(to);
+          changes.add("a,h%s,update_preimage\na,h%s,update_postimage\n".formatted(from, to));
+        } else {
+          changes.add("a,h%s,%s\n".formatted(to, table.add(to) ? "insert" : "delete"));
+          if (changes.getLast().contains("delete")) {
+            table.remove(to);
+          }
+        }
+      }
+      Collections.shuffle(changes, random);
+      Loaded result = Loaded.text(UNVERSIONED + String.join("", changes), OP);
+      if (result.report().succeeded()) {
+        accepted++;
+        for (String row : result.saved()) {
+          String household = row.substring(row.indexOf('h') + 1);
+          boolean _ = row.startsWith("-") ? loaded.remove(household) : loaded.add(household);
+        }
+        assertThat(loaded).as("%s", changes).isEqualTo(table);
+      }
+    }
+    assertThat(accepted).isBetween(100, 250);
+  }
+
+  @Test
+  void manyAddsAndRemovalsInOneSegmentAreNotTakenForEachOther() {
+    var pairs = new UnorderedPairs(Integer.MAX_VALUE);
+    var random = new Random(4);
+    for (int row = 0; row < 600_000; row++) {
+      byte[] household = Long.toString(random.nextLong()).getBytes(UTF_8);
+      var pair = new PairChange(new byte[] {'a'}, household, row % 2 == 0, null);
+      if (pair.removes()) {
+        pairs.remove(pair);
+      } else {
+        pairs.add(pair);
+      }
+    }
+    assertThat(pairs.isInDoubt()).isFalse();
+  }
+
+  @Test
+  void withoutVersionsAFeedTooLongToRememberMayGoOnlyOneWay() {
+    var pairs = new UnorderedPairs(2);
+    for (byte household = 0; household < 9; household++) {
+      pairs.add(new PairChange(new byte[] {'a'}, new byte[] {household}, false, null));
+    }
+    assertThat(pairs.isInDoubt()).isFalse();
+    pairs.remove(new PairChange(new byte[] {'a'}, new byte[] {8}, true, null));
+    assertThatThrownBy(pairs::refuseIfInDoubt).hasMessageContaining("too many rows");
   }
 
   @Test
