@@ -92,7 +92,8 @@ final class BlockCommitter {
     }
     Long attempt = mayRepeat ? host.scheduler().randomLong() : null;
     var commit =
-        new Command.Commit(stored.block, requests, stored.viewVersion, stored.epoch, attempt);
+        new Command.Commit(
+            stored.block, atPresentLevel(requests), stored.viewVersion, stored.epoch, attempt);
     Outcome outcome = requireNonNull(commitTime.record(() -> commitAndMark(commit, deadline)));
     if (outcome.verdicts().isEmpty()) {
       committedBytes.increment(stored.block.bytes());
@@ -100,6 +101,14 @@ final class BlockCommitter {
       overtaken.put(parts.getFirst(), stored);
     }
     return Optional.of(outcome);
+  }
+
+  /// Call it once the block is stored. If the level then rises before the commit, the catalog
+  /// rejects the block, and the next one has the summaries.
+  private List<ChangeRequest> atPresentLevel(List<ChangeRequest> requests) {
+    return manifest.layout().view().level() >= FormatLevel.THIRD
+        ? requests
+        : requests.stream().map(request -> request.summedUpAs(null)).toList();
   }
 
   private boolean isYoung(Block block) {

@@ -23,7 +23,8 @@ import reach.base.DigestCases;
 /// @param expiry absent if the rules of expiry have no bearing on it
 /// @param bearer the [Token#sha256] of an issued token that sent it, which must not be revoked by
 ///   its commit, or a digest that stands for its subject. Absent below format level 8.
-/// @param summary for the history. Absent below format level 9, and where the effect says it all.
+/// @param summary for the history. Absent where the effect says it all. It is not sent to a catalog
+///   below format level 9.
 /// @param subject absent unless it was sent with a JWT
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ChangeRequest(
@@ -139,7 +140,7 @@ public record ChangeRequest(
         its);
   }
 
-  public ChangeRequest summedUpAs(ChangeSummary its) {
+  public ChangeRequest summedUpAs(@Nullable ChangeSummary its) {
     return new ChangeRequest(
         key,
         effect,

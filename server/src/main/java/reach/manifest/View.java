@@ -18,7 +18,7 @@ import reach.wire.FormatLevel;
 /// @param placements by group, set after set
 /// @param restore absent unless the cluster was filled from a backup
 /// @param lostEras those of the catalog's eras of which it is known to have lost commits
-/// @param undrainedIn the last version that ended a drain
+/// @param undrainedIn the last version that ended a drain, or reached format level 9
 /// @param raisedTo see [#level]; absent at the first
 /// @param voters absent while they are the founders
 /// @param forgotten the nodes that are members no longer, or may never be
@@ -88,13 +88,14 @@ public record View(
     return Objects.requireNonNullElse(raisedTo, FormatLevel.FIRST);
   }
 
-  /// Whether a node may have been drained and emptied, and be in use again, since a version.
-  public boolean hasEndedADrainSince(long earlier) {
+  /// Whether a block that was written at a version may no longer commit. A holder may have been
+  /// drained and emptied, and be in use again, or its requests may lack their summaries.
+  public boolean barsBlocksOf(long earlier) {
     return undrainedIn != null && undrainedIn > earlier;
   }
 
-  /// The same version, noted as one that has ended a drain.
-  public View endingADrain() {
+  /// The same version, noted as one that bars the blocks of earlier ones.
+  public View barringEarlierBlocks() {
     return edited(version, draft -> draft.undrainedIn = version);
   }
 

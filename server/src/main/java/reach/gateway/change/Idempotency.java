@@ -39,7 +39,6 @@ import reach.manifest.ChangeSummary;
 import reach.manifest.IdempotencyKey;
 import reach.manifest.Outcome;
 import reach.manifest.client.Administration;
-import reach.wire.FormatLevel;
 
 /// One change's `Idempotency-Key` and fence, if it has them, and a digest of what it says. Every
 /// change is made through here, so that all its copies end alike. Not thread-safe.
@@ -182,9 +181,7 @@ public final class Idempotency {
   }
 
   private ChangeRequest summedUp(ChangeRequest request) {
-    return summary == null || backend.manifest().layout().view().level() < FormatLevel.THIRD
-        ? request
-        : request.summedUpAs(summary);
+    return summary == null ? request : request.summedUpAs(summary);
   }
 
   /// Saves the change, unless its sender goes before it can be committed.

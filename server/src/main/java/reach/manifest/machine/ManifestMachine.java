@@ -629,7 +629,7 @@ public final class ManifestMachine implements StateMachine {
       case Command.Drain(String node) -> change(ViewChanges.drain(layout, node));
       case Command.SetDraining(long decidedOn, String node, boolean draining) -> {
         View next = ViewChanges.setDraining(layout, decidedOn, node, draining);
-        change(strict && !draining ? next.endingADrain() : next);
+        change(strict && !draining ? next.barringEarlierBlocks() : next);
       }
       case Command.AddToken(long decidedOn, Token token) ->
           change(ViewChanges.addToken(layout.view(), decidedOn, token));
@@ -784,7 +784,7 @@ public final class ManifestMachine implements StateMachine {
   private boolean isMisplaced(
       Block block, @Nullable Long writtenOn, @Nullable Long writtenIn, boolean strict) {
     return (strict && block.holders().stream().anyMatch(layout::isDraining))
-        || (writtenOn != null && layout.view().hasEndedADrainSince(writtenOn))
+        || (writtenOn != null && layout.view().barsBlocksOf(writtenOn))
         || (writtenIn != null && hasBootedSince(block.holders(), writtenIn))
         || (layout.view().level() >= FormatLevel.THIRD
             && !layout.spansQuorum(Role.LOG, block.holders()));
@@ -912,6 +912,7 @@ public final class ManifestMachine implements StateMachine {
         var _ = activate(newestSpec().number() + 1, newestSpec().spec(), strict);
       }
       thirdLevelAfter = last;
+      raised = raised.barringEarlierBlocks();
     }
     change(raised);
   }
