@@ -89,6 +89,12 @@ final class ChangeProducer {
     }
   }
 
+  /// Replaces some segments by a load that stays open for this long, while other changes go on.
+  void replaceSlowly(Duration open) throws InterruptedException {
+    int batch = Dataset.BASE_BATCHES + random.nextInt(SMALL_BATCHES);
+    make(intend(Operation.REPLACE, batch, new Selection(List.of(), someOf(segments))), open);
+  }
+
   /// Corrections are rarer than batches, which refill what they take away.
   private Change draw() {
     Operation type = types.get(random.nextInt(types.size()));
@@ -124,10 +130,15 @@ final class ChangeProducer {
   }
 
   private void make(Change change) throws InterruptedException {
+    make(change, Duration.ZERO);
+  }
+
+  /// @param open how long a replacement's load waits for its commit
+  private void make(Change change, Duration open) throws InterruptedException {
     ChangeCall last =
         switch (change.type()) {
           case ADD, REMOVE, MIX -> deliver(batch(change, change.rows(data)));
-          case REPLACE -> replace(change);
+          case REPLACE -> replace(change, open);
           case DELETE ->
               deliver(commit(change, "/v1/deletions?known_only=false", json(change.segments())));
           case ERASE -> {
@@ -146,7 +157,7 @@ final class ChangeProducer {
     }
   }
 
-  private ChangeCall replace(Change change) throws InterruptedException {
+  private ChangeCall replace(Change change, Duration open) throws InterruptedException {
     String opening = json(Map.of("mode", "replace"));
     ChangeCall opened =
         deliver(request(change, "open", Purpose.STAGE, "POST", "/v1/loads", opening));
@@ -157,6 +168,10 @@ final class ChangeProducer {
     for (List<Row> some :
         rows.stream().gather(windowFixed(Math.ceilDiv(rows.size(), LOAD_BATCHES))).toList()) {
       deliver(request(change, "part" + part++, Purpose.STAGE, "POST", path, csv(some, false)));
+    }
+    for (long end = System.nanoTime() + open.toNanos(); System.nanoTime() - end < 0; ) {
+      step();
+      Thread.sleep(ChangeWorkload.PAUSE);
     }
     if (random.nextInt(3) == 0) {
       // The commit must override what changes in its segments meanwhile.

@@ -8,7 +8,7 @@ import java.util.SplittableRandom;
 /// it. It runs beside a [Workload], whose own data only grows and has no keys.
 final class ChangeWorkload implements AutoCloseable {
   private static final int PLANNERS = 4;
-  private static final Duration PAUSE = Duration.ofMillis(300);
+  static final Duration PAUSE = Duration.ofMillis(300);
 
   private final Dataset data;
   private final List<Change.Operation> types;
@@ -37,10 +37,12 @@ final class ChangeWorkload implements AutoCloseable {
   }
 
   /// @param comparers more planners, who ask for [Questions#comparison]s
-  void start(int comparers) {
+  /// @param open if not zero, one owner always has a load open, each for this long
+  void start(int comparers, Duration open) {
     for (int owner = 0; owner < Change.OWNERS; owner++) {
       ChangeProducer producer = producer(owner);
-      hire(1, _ -> producer.step());
+      boolean slow = owner == 0 && open.isPositive();
+      hire(1, slow ? _ -> producer.replaceSlowly(open) : _ -> producer.step());
     }
     hire(PLANNERS, reader::compare);
     hire(1, reader::search);

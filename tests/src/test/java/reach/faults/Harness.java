@@ -63,6 +63,12 @@ public final class Harness {
     int comparers = 0;
 
     @Option(
+        names = "--open-loads",
+        paramLabel = "SECONDS",
+        description = "With --changes: always has a load open, each for this long.")
+    int openLoads = 0;
+
+    @Option(
         names = "--restores",
         description = "For `run`: makes backups throughout, and restores this many at the end.")
     int restores = 0;
@@ -92,7 +98,7 @@ public final class Harness {
 
     void startChanges() {
       if (changing != null) {
-        changing.start(comparers);
+        changing.start(comparers, Duration.ofSeconds(openLoads));
       }
     }
 
@@ -146,7 +152,7 @@ public final class Harness {
           _ -> {
             try (beside) {
               if (!changesWait) {
-                beside.start(comparers);
+                startChanges();
               }
               script.play(workload);
             }
