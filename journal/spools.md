@@ -31,7 +31,7 @@ Floors are not in the view or in heartbeats, which would grow with the groups. A
 - **Purging goes by a block's birth,** and a spool is younger than its pairs. So is one that was written and never committed, which the catalog would not know of. A writer therefore commits `BeginSpool` first, and no erasure is purged while any log node has a file that is as old as the last of those. That delays a purge by about a minute after an outage. With the rule taken out, `SpoolTest.anErasureIsPurgedOnlyOnceNoSpoolOfItIsLeft` fails.
 - **The leader measures backlogs in the log's bytes,** to slow producers for a returning replica, to find stragglers and to bound households. A spool of one group in 200 would have made a day's backlog look like seven minutes'. So the catalog keeps what each spool replaced.
 - **Voters on old disks would forget a spool,** and log nodes would delete it, while its blocks are gone. That is harmless where a replica has the changes, as with any truncation. So a group is spooled only as far as one verified copy has flushed. A group with none stops all plans anyway.
-- **The first version was guarded by the epoch,** like a truncation. But a further holder of any block raises that, which between slow sites can happen in every round, and a spool takes longer than a round to write. It is now refused only after a boot or a new view.
+- **The first version was guarded by the epoch,** like a truncation. But a further holder of any block raises that, which between slow sites can happen in every round, and a spool takes longer than a round to write. It is now refused only after a boot, or a new view that changes [more than tokens](bugs/tokens-hold-up-spools.md).
 
 ## When it saves nothing
 

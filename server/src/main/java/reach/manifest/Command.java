@@ -222,8 +222,9 @@ public sealed interface Command {
   record BeginSpool() implements Command {}
 
   /// Replaces the log's first blocks by a [Spool] for some groups, unless a node has booted since
-  /// `epoch`, the view has changed, or the log no longer begins at `after`. The epoch itself may
-  /// have risen, since blocks can get further holders all the while that a spool is written.
+  /// `epoch`, the view has changed in more than tokens, or the log no longer begins at `after`. The
+  /// epoch itself may have risen, since blocks can get further holders all the while that a spool
+  /// is written.
   record CommitSpool(
       long epoch, long viewVersion, long after, long through, List<Integer> groups, Block block)
       implements Command {}

@@ -24,6 +24,8 @@ import reach.wire.FormatLevel;
 /// @param forgotten the nodes that are members no longer, or may never be
 /// @param sets absent until the first regrouping
 /// @param signOn absent while it is off
+/// @param onlyTokensSince a version since which nothing but tokens has changed. Absent unless they
+///   were the last change, and below format level 9.
 public record View(
     long version,
     List<Member> joined,
@@ -37,7 +39,8 @@ public record View(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable VoterSet voters,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> forgotten,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GroupSets sets,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SignOn signOn) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SignOn signOn,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long onlyTokensSince) {
 
   /// For a cluster in which no drain has ended.
   public View(
@@ -60,6 +63,7 @@ public record View(
         null,
         null,
         List.of(),
+        null,
         null,
         null);
   }
@@ -94,6 +98,11 @@ public record View(
     return undrainedIn != null && undrainedIn > earlier;
   }
 
+  /// Whether anything but tokens may have changed since a version.
+  public boolean hasChangedBeyondTokensSince(long earlier) {
+    return earlier < Objects.requireNonNullElse(onlyTokensSince, version);
+  }
+
   /// The same version, noted as one that bars the blocks of earlier ones.
   public View barringEarlierBlocks() {
     return edited(version, draft -> draft.undrainedIn = version);
@@ -112,7 +121,13 @@ public record View(
   }
 
   public View withTokens(List<Token> changed) {
-    return next(draft -> draft.tokens = changed);
+    return next(
+        draft -> {
+          draft.tokens = changed;
+          if (level() >= FormatLevel.THIRD) {
+            draft.onlyTokensSince = Objects.requireNonNullElse(onlyTokensSince, version);
+          }
+        });
   }
 
   public View withSignOn(@Nullable SignOn changed) {
@@ -167,7 +182,8 @@ public record View(
         draft.voters,
         draft.forgotten,
         draft.sets,
-        draft.signOn);
+        draft.signOn,
+        draft.onlyTokensSince);
   }
 
   /// A copy of the fields, to change some of them.
@@ -184,5 +200,6 @@ public record View(
     List<String> forgotten = forgotten();
     @Nullable GroupSets sets = sets();
     @Nullable SignOn signOn = signOn();
+    @Nullable Long onlyTokensSince;
   }
 }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import reach.manifest.Block;
 import reach.manifest.Command;
 import reach.manifest.Spool;
+import reach.manifest.Token;
 import reach.sim.Cluster.Shape;
 import reach.wire.FormatLevel;
 
@@ -203,6 +204,43 @@ class SpoolTest {
             cluster.pass(Duration.ofMillis(400));
           }
           assertThat(spools(cluster)).hasSizeGreaterThan(before + 1);
+        });
+  }
+
+  @Test
+  void spoolsAreWrittenWhileTokensComeAndGo() {
+    play(
+        (cluster, _) -> {
+          int before = spools(cluster).size();
+          cluster.network.slowness.put("log.spool", Duration.ofSeconds(1));
+          var token = new Token("brief", Token.Role.PLANNER, "");
+          for (int turn = 0; turn < 50; turn++) {
+            long version = cluster.raft.truth.layout().view().version();
+            cluster.raft.commit(new Command.AddToken(version, token));
+            cluster.pass(Duration.ofMillis(400));
+            cluster.raft.commit(new Command.RevokeToken(token));
+            cluster.pass(Duration.ofMillis(400));
+            assertThat(cluster.raft.truth.layout().view().version()).isEqualTo(version + 2);
+          }
+          assertThat(spools(cluster)).hasSizeGreaterThan(before + 1);
+        });
+  }
+
+  @Test
+  void aSpoolIsRefusedIfANodeWasDrainedAmongChangesOfTokens() {
+    play(
+        (cluster, _) -> {
+          cluster.raft.holding = Command.CommitSpool.class::isInstance;
+          cluster.await("a held spool", () -> cluster.raft.heldCommands() > 0);
+          var token = new Token("brief", Token.Role.PLANNER, "");
+          long version = cluster.raft.truth.layout().view().version();
+          cluster.raft.commit(new Command.AddToken(version, token));
+          Operator.drain(cluster, cluster.node("n4"));
+          cluster.raft.commit(new Command.RevokeToken(token));
+          long truncated = cluster.progress().truncated();
+          cluster.raft.holding = _ -> false;
+          cluster.raft.release();
+          assertThat(cluster.progress().truncated()).isEqualTo(truncated);
         });
   }
 

@@ -47,8 +47,8 @@
 /// producers hang up on, hedge and repeat. The checker replays them in the order of their
 /// acknowledged snapshots, so a change that is applied in part, twice, early or late shows as a
 /// wrong count. Each answer is also asked for again by its snapshot at every other gateway.
-/// `--comparers N` adds planners who ask for `compare`. With `--open-loads 60` one
-/// producer always has a load open, each for a minute, so that whole faults fall within it.
+/// `--comparers N` adds planners who ask for `compare`. With `--open-loads 60` one producer always
+/// has a load open, each for a minute, so that whole faults fall within it.
 ///
 /// ### Backups
 ///

@@ -791,7 +791,7 @@ public final class ManifestMachine implements StateMachine {
   }
 
   private void commitSpool(Command.CommitSpool spool) {
-    if (spool.viewVersion() != layout.view().version()
+    if (layout.view().hasChangedBeyondTokensSince(spool.viewVersion())
         || hasBootedSince(List.copyOf(boots.keySet()), spool.epoch())) {
       throw new Refusal(Reason.STALE, "a node restarted or a group moved meanwhile");
     }
