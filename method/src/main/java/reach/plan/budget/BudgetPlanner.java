@@ -264,7 +264,12 @@ final class BudgetPlanner {
     int[] cheaper = cheap.count() == 0 ? new int[0] : ordinary(cheap, draft).picks();
     int[] likeliest = SegmentLists.join(best.search().contenders(), plan, cheaper);
     thorough = true;
-    Shortlist list = read(likeliest, Math.min(1, budgets.maxCovered() / best.reach()), best.list());
+    // Dozens of runs will go through this list, and only a whole one repays being long.
+    double pairs = scout.pairs(likeliest, best.list().sample.open());
+    boolean fits = best.reach() <= budgets.maxCovered() && pairs <= budgets.heldPairs();
+    double rate = Math.max(best.list().sample.rate(), AFFORDABLE * budgets.cheapPairs() / pairs);
+    double most = Math.min(1, budgets.maxCovered() / best.reach());
+    Shortlist list = read(likeliest, fits ? 1 : Math.min(most, rate), best.list());
     if (lacksFamily && !list.sample.isWhole()) {
       fitter.correctBy(scout.exactGains(likeliest));
     }

@@ -71,9 +71,9 @@ final class Fitter {
     return search(list, new int[0], guess, thorough);
   }
 
-  /// A thorough search in which near ties go to some segments.
+  /// A search in which near ties go to some segments.
   PricedDraft favouring(int[] favoured, Shortlist list, double guess) {
-    return search(list, favoured, guess, /* thorough= */ true);
+    return search(list, favoured, guess, /* thorough= */ false);
   }
 
   private PricedDraft search(Shortlist list, int[] favoured, double guess, boolean thorough) {

@@ -23,6 +23,9 @@ final class PricedGreedy {
   private static final int BYTES_PER_COLUMN = 96;
   private static final int BYTES_PER_HOUSEHOLD = 20;
 
+  /// A pick's households are charged this many at a time.
+  private static final int BATCH = 256;
+
   /// The front has the columns whose scores may be this share of the best.
   private static final double FRONT = 0.8;
 
@@ -70,6 +73,16 @@ final class PricedGreedy {
 
   private long work;
 
+  /// All ones under `highest` billing, and otherwise 0.
+  private final int highest;
+
+  /// The households of a batch whose prices changed, what they paid before, and their rows.
+  private final int[] changed = new int[BATCH];
+
+  private final int[] paidBefore = new int[BATCH];
+  private final int[] starts = new int[BATCH];
+  private final int[] ends = new int[BATCH];
+
   /// @param sketch with the included segments' columns
   /// @param exactGains what a segment adds to those among all households, or 0 if that is unknown
   /// @param favoured the segments that win near ties
@@ -81,6 +94,7 @@ final class PricedGreedy {
       int[] favoured) {
     this.context = context;
     billing = tariff.billing();
+    highest = billing == Billing.HIGHEST ? -1 : 0;
     int[] segments = sketch.segments.clone();
     IntArrays.quickSort(segments, context.problem.byName());
     list = sketch.only(segments);
@@ -205,39 +219,64 @@ final class PricedGreedy {
 
   /// Picks a column, and updates those before `end`.
   private void take(State state, int column, int end) {
-    int price = prices[column];
-    for (int household : list.column(column)) {
-      int before = state.paid[household];
-      if (before == UNREACHED) {
-        state.paid[household] = price;
-        reach(state, household, price, end);
-      } else if (billing.of(before, price) != before) {
-        state.paid[household] = price;
-        rebill(state, household, before, price, end);
+    int[] households = list.column(column);
+    for (int from = 0; from < households.length; from += BATCH) {
+      int count = charge(state.paid, prices[column], households, from);
+      findRows(count, end);
+      for (int i = 0; i < count; i++) {
+        update(state, paidBefore[i], prices[column], starts[i], ends[i], end);
       }
     }
   }
 
-  private void reach(State state, int household, int price, int end) {
-    int[] entries = rows.entries();
-    int at = rows.start(household);
-    for (int last = rows.end(household); at < last && entries[at] < end; at++) {
-      int column = entries[at];
-      state.gains[column]--;
-      state.rebilled[column] += billing.of(price, prices[column]) - price;
+  /// Has a batch of a pick's households pay for it, and lists those for which that is a change. A
+  /// comparison would be a branch that is hard to predict.
+  private int charge(int[] paid, int price, int[] households, int from) {
+    int count = 0;
+    for (int i = from, to = Math.min(households.length, from + BATCH); i < to; i++) {
+      int before = paid[households[i]];
+      int after = billed(before + ((price - before) & (before >> 31)), price);
+      paid[households[i]] = after;
+      changed[count] = households[i];
+      paidBefore[count] = before;
+      count += (-(before ^ after) | before) >>> 31;
     }
-    work += at - rows.start(household);
+    return count;
   }
 
-  private void rebill(State state, int household, int before, int price, int end) {
+  /// As [Billing#of].
+  private int billed(int one, int other) {
+    int lead = one - other;
+    return other + (lead & ((lead >> 31) ^ highest));
+  }
+
+  /// These reads miss the processor's cache. In a loop of their own, they wait together.
+  private void findRows(int count, int end) {
     int[] entries = rows.entries();
-    int at = rows.start(household);
-    for (int last = rows.end(household); at < last && entries[at] < end; at++) {
-      int own = prices[entries[at]];
-      state.rebilled[entries[at]] +=
-          billing.of(price, own) - price - billing.of(before, own) + before;
+    for (int i = 0; i < count; i++) {
+      starts[i] = rows.start(changed[i]);
+      ends[i] = rows.end(changed[i]);
     }
-    work += at - rows.start(household);
+    for (int i = 0; i < count; i++) {
+      // A row that starts with a column which is too dear needs no walk.
+      int outside = (end - 1 - Math.min(entries[starts[i]], entries[ends[i] - 1])) >> 31;
+      ends[i] -= (ends[i] - starts[i]) & outside;
+    }
+  }
+
+  /// Updates the columns of a household whose price has changed.
+  private void update(State state, int before, int price, int from, int to, int end) {
+    int[] entries = rows.entries();
+    int reached = before >>> 31;
+    int at = from;
+    for (; at < to && entries[at] < end; at++) {
+      int column = entries[at];
+      int own = prices[column];
+      state.gains[column] -= reached;
+      state.rebilled[column] +=
+          billed(price, own) - price - ((billed(before, own) - before) & (reached - 1));
+    }
+    work += at - from;
   }
 
   /// One run. Its figures are of the sample.
@@ -333,13 +372,13 @@ final class PricedGreedy {
 
     private void widenFront() {
       double[] bounds = new double[end];
-      double highest = 0;
+      double top = 0;
       for (int column = 0; column < end; column++) {
         double most = mostScore(column);
         bounds[column] = most;
-        highest = most <= floor && most > highest ? most : highest;
+        top = most <= floor && most > top ? most : top;
       }
-      floor = FRONT * highest;
+      floor = FRONT * top;
       IntArrayList wider = new IntArrayList();
       for (int column = 0; column < end; column++) {
         if (bounds[column] > floor) {
