@@ -28,6 +28,20 @@ Taking the first grant that matches hides a planner's second team. Taking the hi
 
 A token that expires may make none that outlives it. Setting sign-on would be a way around that, through an issuer of one's own, so it needs a token that never expires.
 
+## What it costs
+
+One connection asked a warm gateway whether a segment exists, with each kind of token in turn. These are medians of 500 requests in microseconds, in three runs on three shared cores.
+
+| token | wait |
+|---|---|
+| Issued | 917, 948, 917 |
+| A JWT that the gateway has seen, RS256 | 925, 960, 920 |
+| The same, ES256 | 891, 932, 908 |
+| A new JWT each time, RS256 | 1,206, 1,261, 1,220 |
+| The same, ES256 | 2,012, 2,048, 2,009 |
+
+In a trial of three nodes rolled from 0.8.0, a new key worked at both gateways at once, and a withdrawn one was refused after 35 s. After a full restart with the issuer stopped, both went on.
+
 ## The page
 
 It trades its code at the issuer itself. A relay through the gateway would need no allowed origin there, but would be the only route that works for a caller with no token. The page's policy allows the token endpoint's origin and no other.

@@ -4,6 +4,7 @@ import { showAlike } from "./alike.js";
 import { amountIn, checkAmount, fillAmount } from "./amounts.js";
 import * as api from "./api.js";
 import { planCurve, showCurve } from "./curve.js";
+import { isGoal, planGoal } from "./goal.js";
 import { Picker } from "./picker.js";
 import { downloadPlan, savePlan, showPlan, showUnmatched, unpricedNote } from "./plan.js";
 import { fromLink, fromRequest, LIMITS, limitsOf, pricingOf, SUMS, toLink, toRequest, withLabels } from "./question.js";
@@ -41,16 +42,19 @@ let afterSignIn = followAddress;
 function readForm() {
   const lists = Object.fromEntries(pickers.map((picker) => [picker.field, picker.entries]));
   const limits = lists.like.length > 0 ? limitsOf(amountIn) : {};
-  return { k: amountIn("k"), lists, limits, pricing: pricingOf((name) => (SUMS.includes(name) ? amountIn(name) : byId(name).value)) };
+  const goal = byId("goal").value.trim() || undefined;
+  return { k: amountIn("k"), lists, limits, goal, pricing: pricingOf((name) => (SUMS.includes(name) ? amountIn(name) : byId(name).value)) };
 }
 
 function formAsks(question) {
-  const unpinned = ({ k, lists, pricing, limits }) => JSON.stringify(toRequest({ k, lists, pricing, limits }));
+  const unpinned = ({ k, lists, pricing, limits, goal }) => JSON.stringify([toRequest({ k, lists, pricing, limits }), goal]);
   return !pickers.some((picker) => picker.isTyping) && unpinned(question) === unpinned(readForm());
 }
 
 function noteEdit() {
   ["k", ...SUMS, ...LIMITS].forEach(checkAmount);
+  const { goal } = readForm();
+  byId("goal").setCustomValidity(!goal || isGoal(goal) ? "" : `In place of ${quoted(goal)}, type a share such as 60%, or a number of households in digits alone.`);
   // A disabled box cannot make the form invalid while it is hidden.
   LIMITS.forEach((name) => (byId(name).disabled = seed.entries.length === 0));
   byId("list-alike").hidden = seed.entries.length !== 1;
@@ -64,7 +68,7 @@ function isUnsaved(address) {
   return !(kept ? formAsks(kept) : isBlank());
 }
 
-const isBlank = () => pickers.every((picker) => picker.entries.length === 0 && !picker.isTyping) && SUMS.every((name) => !byId(name).value);
+const isBlank = () => pickers.every((picker) => picker.entries.length === 0 && !picker.isTyping) && [...SUMS, "goal"].every((name) => !byId(name).value);
 
 function warnOfLoss(event) {
   const losesPicks = answered?.saved && !history.state?.saved;
@@ -226,10 +230,11 @@ function explainEmptiedPool() {
   answered = readForm();
 }
 
-function showAnswer(question, answer, isPinned) {
-  shown = { question: { ...question, snapshot: answer.snapshot, cluster: answer.cluster }, answer, isPinned };
+/** If the question has a goal, `found` has the one whose plan this is, and a note. */
+function showAnswer(question, answer, isPinned, found = { question }) {
+  shown = { question: { ...found.question, snapshot: answer.snapshot, cluster: answer.cluster }, answer, isPinned };
   // Reloading asks the same of the newest data, unless the plan came from a shared link.
-  const address = question.lists ? toLink(isPinned ? question : { k: question.k, lists: question.lists, pricing: question.pricing, limits: question.limits }) : location.href;
+  const address = question.lists ? toLink(isPinned ? question : { k: question.k, lists: question.lists, pricing: question.pricing, limits: question.limits, goal: question.goal }) : location.href;
   keepView(address.length <= LONGEST_LINK ? address : location.pathname);
   const isNarrowed = isPinned && wasNarrowed(toRequest({ ...question, scoped: undefined }).candidates, answer.question.candidates);
   // The token may have changed since the plan that this one counts or proves.
@@ -251,7 +256,8 @@ function showAnswer(question, answer, isPinned) {
   } else {
     showOnly("plan");
     byId("link-box").hidden = byId("overlap").hidden = true;
-    showPlan(answer, question, isNarrowed ? "The link’s, with a smaller pool" : isPinned ? "Pinned by the link" : "The newest when it ran");
+    Object.assign(byId("goal-note"), { textContent: found.note ?? "", hidden: !found.note });
+    showPlan(answer, found.question, isNarrowed ? "The link’s, with a smaller pool" : isPinned ? "Pinned by the link" : "The newest when it ran");
     showCurve(curve, shown, openPoint);
     document.querySelector(".picks").scrollTop = 0;
     announce(`${count(answer.segments.length, "segment")} reach ${answer.exact ? "" : "about "}${count(answer.reach, "household")}`);
@@ -288,9 +294,10 @@ async function run(ask, options) {
   try {
     question = await ask();
     const { saved, snapshot, cluster, exact } = question;
-    const answer = await (saved ? replay(saved, { snapshot, cluster, exact }, signal) : api.plan(toRequest(question), signal));
+    const found = question.goal && (await planGoal(question, signal));
+    const answer = found?.answer ?? (await (saved ? replay(saved, { snapshot, cluster, exact }, signal) : api.plan(toRequest(question), signal)));
     if (!signal.aborted && !keepsPlan) curve = null;
-    if (!signal.aborted) showAnswer(question, answer, isPinned);
+    if (!signal.aborted) showAnswer(question, answer, isPinned, found);
   } catch (problem) {
     if (!signal.aborted) explain(problem, retry, keepsPlan);
   }
@@ -309,8 +316,8 @@ function runForm() {
   if (pool.isEmptied) return explainEmptiedPool();
   noteEdit();
   if (!byId("question").reportValidity()) return;
-  const { k, pricing } = readForm();
-  run(() => Promise.all(pickers.map((picker) => picker.settle())).then(() => ({ ...readForm(), k, pricing })), { retry: runForm });
+  const { k, pricing, goal } = readForm();
+  run(() => Promise.all(pickers.map((picker) => picker.settle())).then(() => ({ ...readForm(), k, pricing, goal })), { retry: runForm });
 }
 
 /** Runs something other than a plan in place of any run, and passes on its problem. */
@@ -339,6 +346,7 @@ function openPoint({ question, answer }) {
   if (answer.segments.length === 0) return announce("That budget buys nothing");
   cancel();
   fillAmount("budget", question.pricing.budget);
+  byId("goal").value = "";
   showAnswer(question, answer, shown.isPinned);
   answered = question;
   noteEdit();
@@ -368,7 +376,8 @@ function prove() {
   run(() => ({ ...question, scoped: answer.question, prove: true }), { isPinned, compared, keepsPlan: true });
 }
 
-function fillForm({ k, lists, pricing, limits }) {
+function fillForm({ k, lists, pricing, limits, goal = "" }) {
+  byId("goal").value = goal;
   LIMITS.forEach((name) => fillAmount(name, limits[name]));
   byId("k").value = k;
   SUMS.forEach((name) => fillAmount(name, pricing[name]));
@@ -479,7 +488,7 @@ async function followAddress(change) {
   if (saved) return showSaved(saved, compared);
   if (fields.size === 0) return checkCluster();
   const question = fromLink(fields);
-  if (!question) {
+  if (!question || (question.goal && !isGoal(question.goal))) {
     cancel();
     return showProblem({ title: "This link is damaged", detail: "It may have been cut short. Ask for it again." });
   }

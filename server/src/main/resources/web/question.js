@@ -1,4 +1,4 @@
-// A question is {k, lists, pricing, limits, snapshot?, cluster?, exact?, prove?, scoped?}. `lists` maps each field to its entries, and
+// A question is {k, lists, pricing, limits, goal?, snapshot?, cluster?, exact?, prove?, scoped?}. `lists` maps each field to its entries, and
 // an entry is {text, isPrefix, isWords?, within?}. `pricing` has the request's fields of money, and `limits` its seed's.
 // `scoped` is the question of an earlier answer, whose selections are within its token's prefixes and take the place of the lists'.
 // This file turns one into a request, and into a link and back.
@@ -98,9 +98,10 @@ function meansAlternatives(index, lists) {
 }
 
 /** The question goes in the fragment, which a browser sends to no server. */
-export function toLink({ k, lists, pricing, limits, snapshot, cluster, exact, prove }) {
+export function toLink({ k, lists, pricing, limits, goal, snapshot, cluster, exact, prove }) {
   const fields = new URLSearchParams({ k, ...pricing, ...limits });
   if (snapshot !== undefined) fields.set("snapshot", snapshot);
+  if (goal) fields.set("goal", goal);
   if (cluster) fields.set("cluster", cluster);
   if (exact) fields.set("exact", "true");
   if (prove) fields.set("prove", "true");
@@ -113,8 +114,8 @@ export function toLink({ k, lists, pricing, limits, snapshot, cluster, exact, pr
   }
   for (const field of ID_LISTS) idsIn(lists[field]).forEach((text) => fields.append(field, text));
   // Last, so that a link that was cut short is noticed rather than read as another question.
-  // The page of 0.8.0 would pass over further selections and a seed, but refuses another version.
-  fields.set("v", fields.has("like") || SELECTIONS.some((field) => fields.has(field + OR)) ? "2" : "1");
+  // The page of 0.8.0 would pass over further selections, a seed and a goal, but refuses another version.
+  fields.set("v", goal || fields.has("like") || SELECTIONS.some((field) => fields.has(field + OR)) ? "2" : "1");
   return `${location.origin}${location.pathname}#${fields}`;
 }
 
@@ -152,6 +153,7 @@ export function fromLink(fields) {
     cluster: fields.get("cluster") ?? undefined,
     pricing,
     limits,
+    goal: fields.get("goal") || undefined,
     exact: fields.has("exact"),
     prove: fields.has("prove"),
     lists: { pool, exclude, ...Object.fromEntries(ID_LISTS.map((field) => [field, entriesOf(fields.getAll(field))])) },

@@ -836,10 +836,33 @@ class PageIT {
     choose("#open", saved);
     browser.awaitText("#opened-note", "The cost is left out, since 1 pick has no price now.");
 
+    browser.open(page + "#k=5&pool_prefix=ads/&impressions=100&goal=35&v=2");
+    browser.awaitText("#goal-note", "No plan that costs less");
+    assertThat(browser.texts("#picks .id, #cost")).containsExactly("20.00", "ads/cheap");
+
     browser.open(page + "#k=2&include=ads/dear&impressions=100&budget=5&v=1");
     browser.awaitText("#problem", "“Must have” costs 300, but the budget is 5.");
     browser.open(page + "#k=2&include=ads/unpriced&max_cpm=5&v=1");
     browser.awaitText("#problem", "1 segment without a price");
+  }
+
+  @Test
+  void aGoalGivesTheFewestPicksOrSaysHowMuchCanBeReached() {
+    browser.open(page + "#k=5&pool_prefix=cars/&all_of=geo/ohio&goal=80%25&v=2");
+    browser.awaitText("#goal-note", "The goal is 48 households. No plan with fewer picks");
+    assertThat(browser.texts("#picks .id, #reach, #stale")).containsExactly("", "50", "cars/used");
+    assertThat(browser.asksBeforeLeaving()).isFalse();
+    assertThat(sharedLink()).contains("k=1").doesNotContain("goal");
+
+    browser.find("#goal").sendKeys(Keys.BACK_SPACE, ",000");
+    assertThat(browser.find("#goal").getDomProperty("validationMessage")).contains("60%");
+    browser.find("#goal").clear();
+    browser.find("#goal").sendKeys("61", Keys.ENTER);
+    browser.awaitText("#goal-note", "it reaches 60. Lower the goal, or widen the target.");
+
+    browser.find("#goal").clear();
+    run(2);
+    eventually(() -> assertThat(browser.find("#goal-note").isDisplayed()).isFalse());
   }
 
   private static long describe(String rows) {
