@@ -30,4 +30,14 @@ A filter by prefix must never hide a change. So each entry has up to eight prefi
 On one node, with the rows of eight providers in random order, matching each row against the prefixes took 5.9% of the profile's Java samples. A cache by a hash of the first bytes went only from 55 to 40 ns a row.
 Comparing two words with every prefix, without a branch, takes 29 ns and 2.2%. Three copies should halve that share, since three quarters of the samples are outside the parser. The catalog's part is 0.4%.
 
+That came to 2.6%, so a hash now picks the one prefix to compare. These are nanoseconds of CPU a row, for the matching alone, in three alternating runs.
+
+| providers, in random order | every prefix | by a hash of the shortest's length | by a hash through the first slash |
+|---|---|---|---|
+| eight | 22 to 27 | 9 to 13 | 10 to 13, beside 13 to 18 |
+| eight, of which seven begin alike and one is short | 20 to 22 | 21 to 26, as it then tries them all | 11 to 13, beside 16 to 25 |
+| one, or over eight | 6 to 8 | 6 to 9 | 9 to 14, beside 4 to 7 |
+
+The first hash was kept, since it costs the usual batch of one provider next to nothing. By those ratios history takes about 1.4% with one copy, and still 2.6% in the second row. A whole node was not profiled again.
+
 100,000 entries take 11 MB of a checkpoint: 10 ms to capture, 50 to write and 40 to read. A page that finds nothing held the catalog for 100 ms, and now for 14, unless an operator asks by prefix alone.

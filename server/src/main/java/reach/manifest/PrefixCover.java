@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /// A few short prefixes, one of which begins each of any number of IDs. They are the IDs themselves
@@ -15,6 +16,8 @@ import java.util.List;
 public final class PrefixCover {
   private static final int MOST_PREFIXES = 8;
   private static final int MOST_BYTES = 256;
+  private static final int SLOT_BITS = 10;
+  private static final long GOLDEN_RATIO = 0x9e37_79b9_7f4a_7c15L;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -33,10 +36,24 @@ public final class PrefixCover {
           (long) WORDS.get(mask, Long.BYTES),
           prefix.length);
     }
+
+    /// Negative just if it begins the ID that has these words and this length.
+    long match(long idLow, long idHigh, int idLength) {
+      long difference =
+          ((idLow ^ low) & lowMask) | ((idHigh ^ high) & highMask) | ((idLength - length) >>> 31);
+      return (difference - 1) & ~difference;
+    }
   }
 
   private final List<byte[]> prefixes = new ArrayList<>();
+
+  /// The shortest first.
   private Brief[] brief = {};
+
+  /// By [#slotOf], the index of the only one of [#brief] that may begin an ID.
+  private final byte[] slots = new byte[1 << SLOT_BITS];
+
+  private boolean hasSlots;
   private boolean headsOnly;
 
   public PrefixCover addAll(List<String> ids) {
@@ -57,16 +74,32 @@ public final class PrefixCover {
   private boolean hasBriefPrefix(byte[] id, int offset, int length) {
     long low = (long) WORDS.get(id, offset);
     long high = (long) WORDS.get(id, offset + Long.BYTES);
+    if (hasSlots) {
+      return brief[slots[slotOf(low, high)]].match(low, high, length) < 0;
+    }
     long found = 0;
     for (Brief prefix : brief) {
-      long difference =
-          ((low ^ prefix.low) & prefix.lowMask)
-              | ((high ^ prefix.high) & prefix.highMask)
-              | ((length - prefix.length) >>> 31);
-      // Negative just if there is none.
-      found |= (difference - 1) & ~difference;
+      found |= prefix.match(low, high, length);
     }
     return found < 0;
+  }
+
+  /// By as many bytes as the shortest prefix has.
+  private int slotOf(long low, long high) {
+    long key = (low & brief[0].lowMask) + 31 * (high & brief[0].highMask);
+    return (int) ((key * GOLDEN_RATIO) >>> (Long.SIZE - SLOT_BITS));
+  }
+
+  /// Slots are used only if each prefix has its own, and there are too many to try them all.
+  private void fillSlots() {
+    Arrays.fill(slots, (byte) 0);
+    for (byte index = 0; index < brief.length; index++) {
+      slots[slotOf(brief[index].low, brief[index].high)] = index;
+    }
+    hasSlots =
+        brief.length > 2
+            && Arrays.stream(brief).map(each -> slotOf(each.low, each.high)).distinct().count()
+                == brief.length;
   }
 
   private void addByBytes(byte[] id, int offset, int length) {
@@ -88,7 +121,9 @@ public final class PrefixCover {
         prefixes.stream()
             .filter(prefix -> prefix.length <= Brief.BYTES)
             .map(Brief::of)
+            .sorted(Comparator.comparingInt(Brief::length))
             .toArray(Brief[]::new);
+    fillSlots();
   }
 
   public List<String> toList() {
