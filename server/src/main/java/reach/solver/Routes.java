@@ -1,7 +1,5 @@
 package reach.solver;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -23,6 +21,7 @@ import reach.runtime.Scheduler;
 import reach.runtime.Timing;
 import reach.sketch.Sharding;
 import reach.stream.LocalReplicas;
+import reach.stream.Proxies;
 import reach.stream.StepServer;
 import reach.stream.StreamRoutes;
 
@@ -50,8 +49,7 @@ public final class Routes {
   private final Hedger hedger;
   private final GroupSets founding;
   private final Affinity affinity;
-
-  private final LoadingCache<GroupSet, HubTable> hubs;
+  private final Proxies proxies;
 
   /// @param sharding that of the founding set
   /// @param self this node's name
@@ -62,11 +60,7 @@ public final class Routes {
     this.self = self;
     this.hedger = hedger;
     affinity = new Affinity(hedger.scheduler().clock());
-
-    hubs =
-        Caffeine.newBuilder()
-            .expireAfterWrite(Timing.SPARES_TRUSTED)
-            .build(set -> new HubTable(set.section().split(rootOf(set.size())), manifest, self));
+    proxies = new Proxies(manifest, hedger.scheduler(), self);
   }
 
   GroupSets sets() {
@@ -76,7 +70,7 @@ public final class Routes {
   /// The nodes that this one normally calls in a round.
   public List<Address> firstHops() {
     GroupSet set = sets().serving();
-    HubTable table = hubs.get(set);
+    Proxies.Table table = proxies.of(set);
     Stream<List<Address>> hops =
         isDirect(set)
             ? set.groups().mapToObj(group -> addresses(manifest.replicas(group)))
@@ -106,7 +100,7 @@ public final class Routes {
   private Route toAll(GroupSet set, Errand.Kind kind) {
     return isDirect(set)
         ? directly(set.section(), kind, group -> addresses(manifest.replicas(group)))
-        : throughHubs(hubs.get(set), kind);
+        : throughHubs(proxies.of(set), kind);
   }
 
   /// For a hub, which refuses as soon as it finds a group out of its reach, since another may not.
@@ -126,7 +120,7 @@ public final class Routes {
     return addresses(replicas);
   }
 
-  private Route throughHubs(HubTable table, Errand.Kind kind) {
+  private Route throughHubs(Proxies.Table table, Errand.Kind kind) {
     List<Section> sections = table.sections();
     Supplier<Cohort> cohort = cohorts(kind, sections.size(), HUB_WEIGHT * weightOf(kind));
     var timer = new RoundTimer(hedger.meters(), scheduler().clock(), "hubs", kind, sections.size());
@@ -146,11 +140,11 @@ public final class Routes {
 
   private boolean isDirect(GroupSet set) {
     return set.size() <= MAX_DIRECT
-        || (set.size() <= MAX_DIRECT_WITHOUT_SPARES && !hubs.get(set).hasSpares());
+        || (set.size() <= MAX_DIRECT_WITHOUT_SPARES && !proxies.of(set).hasSpares());
   }
 
-  private List<Address> hubsOf(Section section, HubTable table) {
-    List<Address> spares = addresses(table.spares(section));
+  private List<Address> hubsOf(Section section, Proxies.Table table) {
+    List<Address> spares = addresses(table.spareHubs(section));
     if (spares.stream().filter(hedger::trusts).count() > 1) {
       return spares;
     }
@@ -162,10 +156,8 @@ public final class Routes {
 
   /// For when the usual hubs are late or refuse. A spare may be cut off from all but the gateways,
   /// and shard nodes from each other, so the last hub is the gateway itself.
-  private List<Address> lastHubsOf(Section section, HubTable table) {
-    return Stream.concat(
-            manifest.replicas(table.group(section)).stream(),
-            manifest.gateways().stream().filter(gateway -> gateway.name().equals(self)))
+  private List<Address> lastHubsOf(Section section, Proxies.Table table) {
+    return Stream.concat(manifest.replicas(table.group(section)).stream(), proxies.last())
         .map(Member::rpc)
         .distinct()
         .toList();
@@ -193,10 +185,6 @@ public final class Routes {
   private Supplier<Cohort> cohorts(Errand.Kind kind, int calls, int weight) {
     var all = new Cohort(scheduler(), calls, weight);
     return () -> kind == Errand.Kind.ANSWERS ? all : new Cohort(scheduler(), 1, weight);
-  }
-
-  private static int rootOf(int count) {
-    return (int) Math.round(Math.sqrt(count));
   }
 
   private static int weightOf(Errand.Kind kind) {
