@@ -1,6 +1,7 @@
 package reach.solver;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /// What decides a query's place in a queue.
 ///
@@ -8,11 +9,16 @@ import java.time.Duration;
 /// @param nanos when the query came to the solver, by [System#nanoTime]. A client that waits sends
 ///   copies to other gateways. They come later, so they queue behind first attempts, and most are
 ///   given up before they start.
-record Arrival(String token, long nanos) {
+/// @param ran is told for how long the query ran
+record Arrival(String token, long nanos, Consumer<Duration> ran) {
   private static final Duration HEAD_START_PER_SNAPSHOT = Duration.ofMillis(1);
 
   /// Keeps old pins from starving other queries.
   private static final long MOST_HEAD_START_SNAPSHOTS = 1_500;
+
+  Arrival(String token, long nanos) {
+    this(token, nanos, _ -> {});
+  }
 
   static Arrival now(String token) {
     return new Arrival(token, System.nanoTime());
@@ -24,6 +30,13 @@ record Arrival(String token, long nanos) {
   Arrival withHeadStart(long snapshotsBehind) {
     Duration headStart =
         HEAD_START_PER_SNAPSHOT.multipliedBy(Math.min(snapshotsBehind, MOST_HEAD_START_SNAPSHOTS));
-    return new Arrival(token, nanos - headStart.toNanos());
+    return new Arrival(token, nanos - headStart.toNanos(), ran);
+  }
+
+  /// Moves a plan forward by the time that it may run, so that dear and cheap plans that came
+  /// together end together. That is half as much again as its shape's mean, since the slowest
+  /// count.
+  Arrival expecting(RunTimes.Mean runTime) {
+    return new Arrival(token, nanos - 3 * runTime.expected().toNanos() / 2, runTime::ran);
   }
 }
