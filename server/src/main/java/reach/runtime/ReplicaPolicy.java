@@ -209,7 +209,7 @@ final class ReplicaPolicy implements HedgePolicy {
 
   private long costOf(Peer peer, Peer preferred) {
     boolean favoured = affinity != 0 && peer.equals(preferred);
-    return favoured ? (peer.cost() - PREFERRED_LOAD_NANOS) / 2 : peer.cost();
+    return favoured ? (peer.cost() - PREFERRED_LOAD_NANOS * Math.max(1, Flags.get("one", 0))) / 2 : peer.cost();
   }
 
   private @Nullable String causeToHedge(Peer next, Progress progress) {

@@ -37,6 +37,6 @@ record Arrival(String token, long nanos, Consumer<Duration> ran) {
   /// together end together. That is half as much again as its shape's mean, since the slowest
   /// count.
   Arrival expecting(RunTimes.Mean runTime) {
-    return new Arrival(token, nanos - 3 * runTime.expected().toNanos() / 2, runTime::ran);
+    return new Arrival(token, nanos - reach.runtime.Flags.get("head", 3) * runTime.expected().toNanos() / 2, runTime::ran);
   }
 }

@@ -23,7 +23,7 @@ final class Slack {
   /// Counts a query until it has [#left], and returns its slack.
   synchronized Duration arrived() {
     long waitNanos = meanNanos * Math.max(++present, places) / places;
-    return Duration.ofNanos(waitNanos / SHARE);
+    return Duration.ofNanos(waitNanos / reach.runtime.Flags.get("share", SHARE));
   }
 
   synchronized void left() {
