@@ -30,7 +30,7 @@ def counters():
 order = []
 for c in range(cycles): order += variants if c % 2 == 0 else variants[::-1]
 open("/tmp/reach-flags", "w").close()
-bench = subprocess.Popen(f"./reach bench --dir {D}/c --history {D}/h --shape wide --pairs {os.environ.get('PAIRS', '200M')} --seed {seed} --phases plan --warmup 5 --seconds {WARM + SLOT * len(order) + (20 if os.environ.get('PROFILE') else 2)} --ingest-alone 0 {os.environ.get('MORE', '')} >{D}/o 2>&1", shell=True)
+bench = subprocess.Popen(f"./reach bench --dir {D}/c --history {D}/h --shape {os.environ.get('SHAPE', 'wide')} --pairs {os.environ.get('PAIRS', '200M')} --seed {seed} --phases plan --warmup 5 --seconds {WARM + SLOT * len(order) + (20 if os.environ.get('PROFILE') else 2)} --ingest-alone 0 {os.environ.get('MORE', '')} >{D}/o 2>&1", shell=True)
 time.sleep(WARM + 5)
 slots = []
 for v in order:

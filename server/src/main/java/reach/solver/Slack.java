@@ -4,10 +4,13 @@ import java.time.Duration;
 
 /// Estimates how much later its snapshot can come to a new query of one kind, at little cost.
 ///
-/// It is a small share of the query's whole wait. Most queries that must queue could spare more,
-/// but the dearest pass the queue, and theirs are the longest waits.
+/// A query that must queue keeps the place of its arrival, so it loses nothing while it waits for
+/// its snapshot instead. One that could start at once may lose a small share of its own time.
 final class Slack {
-  private static final int SHARE = 12;
+  /// The rest of the queue's time is left for the replicas to apply what was kept from them.
+  private static final int QUEUE_SHARE = 3;
+
+  private static final int RUN_SHARE = 12;
 
   /// The mean time is of about this many queries.
   private static final int SMOOTHING = 16;
@@ -22,8 +25,9 @@ final class Slack {
 
   /// Counts a query until it has [#left], and returns its slack.
   synchronized Duration arrived() {
-    long waitNanos = meanNanos * Math.max(++present, places) / places;
-    return Duration.ofNanos(waitNanos / reach.runtime.Flags.get("share", SHARE));
+    int places = reach.runtime.Flags.get("places", this.places);
+    long queueNanos = meanNanos * Math.max(0, ++present - places) / places;
+    return Duration.ofNanos(queueNanos / QUEUE_SHARE + meanNanos / RUN_SHARE);
   }
 
   synchronized void left() {

@@ -17,14 +17,14 @@ class SlackTest {
   }
 
   @Test
-  void itIsASmallShareOfAQuerysWholeWait() {
+  void itIsASmallShareOfAQuerysOwnTimeUnlessTheQueryMustQueue() {
     IntStream.range(0, 200).forEach(_ -> slack.ran(RUN.toNanos()));
     for (int i = 0; i < 4; i++) {
       assertThat(slack.arrived()).isPositive().isLessThan(RUN.dividedBy(10));
     }
     IntStream.range(0, 11).forEach(_ -> slack.arrived());
-    Duration wait = RUN.multipliedBy(4);
-    assertThat(slack.arrived()).isBetween(wait.dividedBy(14), wait.dividedBy(10));
+    Duration queue = RUN.multipliedBy(3);
+    assertThat(slack.arrived()).isBetween(queue.dividedBy(4), queue.dividedBy(2));
 
     IntStream.range(0, 16).forEach(_ -> slack.left());
     assertThat(slack.arrived()).isLessThan(RUN.dividedBy(10));
