@@ -31,7 +31,7 @@ final class Affinity {
   long of(byte[] request) {
     long snapshot = Request.snapshotOf(request);
     long own = Request.affinityOf(request);
-    return isOld(snapshot) && own == 0 ? snapshot : own;
+    return isOld(snapshot) && own == 0 ? snapshot : own == 0 ? reach.runtime.Flags.get("one", 0) : own;
   }
 
   private synchronized boolean isOld(long snapshot) {

@@ -105,6 +105,7 @@ public final class Router {
             if (refusal.reason().retryable()) {
               lostQuorum.get().ifPresent(Router::unavailable);
             }
+            if (path.equals("/v1/plans")) System.out.println("REFUSED " + System.currentTimeMillis() / 1000 % 1000 + " " + refusal.reason() + " " + refusal.detail());
             throw namingAwaitedNodes(refusal);
           }
           sample.stop(wait);
