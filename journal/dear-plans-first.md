@@ -34,7 +34,8 @@ One variant's turns differ by a tenth, so only what holds on several seeds count
 | short ticks, and all of a group's plans to one replica | 95; 1,664 | | | |
 | short ticks, and low priorities for compiling and merging | 89; 2,248 | 107; 1,534 | | |
 
-FINAL
+Head starts took 4% to 8% off the p99 on the two seeds with today's planner, and added 4% on an earlier one. Eight places gave 5% to 7% more plans than five, at the same p99. Both are kept, with the ticks as they were.
+The scratch builds are `6b8b60c3` and `fd41bd62`.
 
 ## What lost
 
