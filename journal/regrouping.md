@@ -43,3 +43,10 @@ Holding the whole log from the request on would have let one forgotten load fill
 - A builder that restarts begins its group again. At production's size that can cost hours.
 - The comparison covers sizes, population, erasures and details, and not days or single pairs. `ExportTest` compares those.
 - Replicas that catch up from different places each have the log's blocks cut again, since only the last 64 MB of cuts are kept.
+
+## Deputies of a cluster that grows
+
+Deputies came from the founders' file, so a cluster that grew from seven nodes to 1,000 had none. Each node now adds to the founders' deputies from the members in its view, by the same rule.
+Naming them in the catalog would have needed a command and a leader's decision. Without that, nodes disagree until they have the same view. That does no harm, since every log node now serves a deputy's calls.
+
+A node knows only the founders' deputies until the catalog has answered it once. So when a grown cluster starts all at once, every node makes its first calls to the voters. That was not measured at size.

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import reach.base.Deadline;
 import reach.runtime.Coalescer;
 import reach.runtime.CommitDelay;
@@ -29,12 +30,13 @@ public final class GroupCommit {
   private final CommitDelay delay = new CommitDelay(LONGEST_DELAY);
 
   /// @param spacing the least time between commits
-  public GroupCommit(Duration spacing, BiFunction<List<byte[]>, Deadline, CommitResult> commit) {
+  public GroupCommit(
+      Supplier<Duration> spacing, BiFunction<List<byte[]>, Deadline, CommitResult> commit) {
     this.commit = commit;
     Coalescer.Pacing<Call> pacing =
         (sinceLast, _, waiting) ->
-            sinceLast.compareTo(spacing) < 0
-                ? spacing.minus(sinceLast)
+            sinceLast.compareTo(spacing.get()) < 0
+                ? spacing.get().minus(sinceLast)
                 : delay.remaining(
                     sinceLast, waiting.mapToLong(Call::blockBytes).summaryStatistics());
     groups =

@@ -2,7 +2,7 @@ package reach.deputy;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Supplier;
 import reach.base.Deadline;
 import reach.catalog.CatalogClient;
 import reach.catalog.CatalogProtocol;
@@ -50,27 +50,23 @@ public final class Deputy implements AutoCloseable {
     greeting = new Loop(host.scheduler(), "greeting");
   }
 
-  /// Does nothing in a cluster without deputies.
+  /// It rests while the cluster has no deputies.
   public static Deputy start(Host host) {
     var node = new Deputy(host);
-    var deputies = new Deputies(host.config());
-    Member self = host.config().self();
-    if (deputies.all().isEmpty()) {
-      return node;
-    }
-    if (deputies.all().contains(self)) {
-      node.serveNodes(deputies.spacing());
+    // Any log node may become a deputy.
+    if (host.config().self().has(Role.LOG)) {
+      node.serveNodes(() -> host.deputies().spacing());
     }
     // Any node may come to vote.
-    var sieve = new NameSieve(host.scheduler(), SIFT_SPACING, node.catalog::appendNames);
+    var sieve = new NameSieve(host.scheduler(), () -> SIFT_SPACING, node.catalog::appendNames);
     node.serve(
         SIFT_NAMES, (entry, until) -> CatalogProtocol.encodeNumber(sieve.append(entry, until)));
 
-    node.greeting.start(() -> node.greet(deputies.of(self)));
+    node.greeting.start(node::greet);
     return node;
   }
 
-  private void serveNodes(Duration spacing) {
+  private void serveNodes(Supplier<Duration> spacing) {
     var commits = new GroupCommit(spacing, catalog::submitAll);
     var names = new NameCache(host.scheduler(), spacing, catalog);
     var sieve = new NameSieve(host.scheduler(), spacing, this::siftAtVoter);
@@ -110,8 +106,12 @@ public final class Deputy implements AutoCloseable {
   }
 
   /// A failover then costs no handshake, and finds no route that has gone cold.
-  private Duration greet(List<Member> deputies) {
-    var peers = new ArrayList<>(deputies);
+  private Duration greet() {
+    Deputies deputies = host.deputies();
+    if (deputies.all().isEmpty()) {
+      return GREETING_PERIOD;
+    }
+    var peers = new ArrayList<>(deputies.of(host.config().self()));
     if (host.config().self().has(Role.LOG) || host.voters().includesSelf()) {
       peers.addAll(host.voters().all());
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import reach.base.Deadline;
 import reach.catalog.Catalog;
 import reach.runtime.Coalescer;
@@ -25,7 +26,7 @@ final class NameCache {
   private long knownLength;
   private Deadline nextPoll;
 
-  NameCache(Scheduler scheduler, Duration spacing, Catalog catalog) {
+  NameCache(Scheduler scheduler, Supplier<Duration> spacing, Catalog catalog) {
     this.scheduler = scheduler;
     this.catalog = catalog;
     fetches = new Coalescer<>(scheduler, "segment names", spacing, this::fetchAll);

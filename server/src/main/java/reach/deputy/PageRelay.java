@@ -3,11 +3,11 @@ package reach.deputy;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.Supplier;
 import reach.base.Deadline;
 import reach.manifest.BlockPage;
 import reach.manifest.client.ManifestClient;
 import reach.runtime.Coalescer;
-import reach.runtime.Deputies;
 import reach.runtime.Host;
 import reach.runtime.Scheduler;
 import reach.runtime.Timing;
@@ -21,14 +21,14 @@ public final class PageRelay {
   private final ManifestClient manifest;
   private final Coalescer<Long, BlockPage> lookUps;
 
-  private PageRelay(Scheduler scheduler, Duration spacing, ManifestClient manifest) {
+  private PageRelay(Scheduler scheduler, Supplier<Duration> spacing, ManifestClient manifest) {
     this.scheduler = scheduler;
     this.manifest = manifest;
     lookUps = new Coalescer<>(scheduler, "a page of the log", spacing, this::lookUpAll);
   }
 
   public static void serve(Host host, ManifestClient manifest) {
-    var relay = new PageRelay(host.scheduler(), new Deputies(host.config()).spacing(), manifest);
+    var relay = new PageRelay(host.scheduler(), () -> host.deputies().spacing(), manifest);
     host.transport().serve(BlockPage.DEPUTY_METHOD, relay::answer);
   }
 

@@ -15,7 +15,6 @@ import reach.cluster.Role;
 import reach.cluster.Section;
 import reach.manifest.Slot;
 import reach.manifest.client.ManifestClient;
-import reach.runtime.Deputies;
 import reach.runtime.Host;
 import reach.runtime.LongPoll;
 import reach.runtime.Timing;
@@ -64,7 +63,7 @@ public final class LogReader {
   private final Host host;
   private final ManifestClient manifest;
   private final Bands founding;
-  private final List<Member> deputies;
+
   private final SharedPolls polls;
   private final Map<Integer, Cursor> cursors = new ConcurrentHashMap<>();
 
@@ -75,7 +74,7 @@ public final class LogReader {
     this.host = host;
     this.manifest = manifest;
     founding = Bands.of(host.config());
-    deputies = new Deputies(host.config()).all();
+
     polls = new SharedPolls(host.scheduler());
   }
 
@@ -179,6 +178,7 @@ public final class LogReader {
   /// voters.
   private List<Member> firstFew(List<Member> ranked) {
     var few = new ArrayList<>(ranked.subList(0, Math.min(CANDIDATES, ranked.size())));
+    List<Member> deputies = host.deputies().all();
     if (deputies.containsAll(few)) {
       ranked.stream().filter(server -> !deputies.contains(server)).findFirst().ifPresent(few::add);
     }

@@ -27,8 +27,7 @@ final class TailFollower implements AutoCloseable {
   private final Host host;
   private final ManifestClient manifest;
   private final TailCache tail;
-  private final Deputies deputies;
-  private final List<Member> ownDeputies;
+
   private final DeputyCalls calls;
   private final Loop loop;
 
@@ -45,9 +44,7 @@ final class TailFollower implements AutoCloseable {
     this.host = host;
     this.manifest = manifest;
     this.tail = tail;
-    deputies = new Deputies(host.config());
-    Member self = host.config().self();
-    ownDeputies = deputies.all().contains(self) ? List.of() : deputies.of(self);
+
     calls = new DeputyCalls(host.config(), host.hedger());
     nextLookUp = host.scheduler().after(Duration.ZERO);
     inTouch = nextLookUp;
@@ -71,19 +68,21 @@ final class TailFollower implements AutoCloseable {
   }
 
   private Duration follow() {
+    Deputies deputies = host.deputies();
     // The more nodes poll the leader, the longer each rests between its polls.
     int pollers =
         deputies.all().isEmpty() ? manifest.layout().ring(Role.LOG).size() : deputies.all().size();
     Deadline next = host.scheduler().after(Timing.SPACING_PER_POLL.multipliedBy(pollers));
     long after = Math.max(tail.end(), manifest.newest().get() - BlockPage.MAX_BLOCKS / 2);
-    BlockPage page = poll(after);
+    Member self = host.config().self();
+    BlockPage page = poll(after, deputies.all().contains(self) ? List.of() : deputies.of(self));
     inTouch = host.scheduler().after(LongPoll.HOLD.plus(Timing.QUICK_TIMEOUT));
     tail.extend(page);
     manifest.newest().raise(page.newest());
     return next.remaining();
   }
 
-  private BlockPage poll(long after) {
+  private BlockPage poll(long after, List<Member> ownDeputies) {
     if (ownDeputies.isEmpty() || (calls.areGivenUp() && !nextLookUp.passed())) {
       return pollLeader(after);
     }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 import reach.base.Deadline;
 import reach.runtime.Coalescer;
@@ -35,7 +36,7 @@ public final class NameSieve {
 
   /// @param append commits an entry, and returns a length of the log that includes its names
   public NameSieve(
-      Scheduler scheduler, Duration spacing, ToLongBiFunction<byte[], Deadline> append) {
+      Scheduler scheduler, Supplier<Duration> spacing, ToLongBiFunction<byte[], Deadline> append) {
     this.scheduler = scheduler;
     this.append = append;
     hasher = Hashing.komihash5_0(scheduler.randomLong());

@@ -123,6 +123,7 @@ final class VoterRole implements AutoCloseable {
             new Voter(
                 config,
                 anyIncarnation.voters(),
+                () -> !anyIncarnation.deputies().all().isEmpty(),
                 machine,
                 anyIncarnation.transport(),
                 losses.watching(marks),

@@ -48,7 +48,7 @@ public final class Broadcast {
   }
 
   private final Host host;
-  private final Deputies deputies;
+
   private final Detours detours;
 
   /// How long deputies may fail to reach a node before the caller asks it itself.
@@ -64,7 +64,7 @@ public final class Broadcast {
   /// Use one instance for repeated broadcasts. It takes several to learn that a deputy is gone.
   public Broadcast(Host host) {
     this.host = host;
-    deputies = new Deputies(host.config());
+
     detours = new Detours(host);
     // Nodes behind dead deputies must be reached well before they are given up.
     trust =
@@ -120,7 +120,7 @@ public final class Broadcast {
   }
 
   private boolean isLeftToDeputies(Member node) {
-    return !deputies.of(node).isEmpty()
+    return !host.deputies().of(node).isEmpty()
         && !unreached.computeIfAbsent(node.name(), _ -> host.scheduler().after(trust)).passed();
   }
 
@@ -129,7 +129,7 @@ public final class Broadcast {
     var shares = new LinkedHashMap<Member, List<Call>>();
     for (Member node : nodes) {
       Call call = calls.get(node.name());
-      List<Member> own = deputies.of(node);
+      List<Member> own = host.deputies().of(node);
       if (call != null && turn < own.size()) {
         shares.computeIfAbsent(own.get(turn), _ -> new ArrayList<>()).add(call);
       }
@@ -154,7 +154,7 @@ public final class Broadcast {
   }
 
   private boolean takesDetours(String method) {
-    return method.equals(HEARTBEAT) && deputies.all().isEmpty();
+    return method.equals(HEARTBEAT) && host.deputies().all().isEmpty();
   }
 
   private CompletableFuture<byte[]> withDetour(Call call, String method, Deadline deadline) {

@@ -65,7 +65,21 @@ public final class Coalescer<Q, R> {
   /// @param spacing the least time from the start of one step to that of the next
   public Coalescer(
       Scheduler scheduler, String subject, Duration spacing, Function<List<Q>, List<R>> step) {
-    this(scheduler, subject, Limits.SERIAL, (sinceLast, _, _) -> spacing.minus(sinceLast), step);
+    this(scheduler, subject, () -> spacing, step);
+  }
+
+  /// The same, with a spacing that may change.
+  public Coalescer(
+      Scheduler scheduler,
+      String subject,
+      Supplier<Duration> spacing,
+      Function<List<Q>, List<R>> step) {
+    this(
+        scheduler,
+        subject,
+        Limits.SERIAL,
+        (sinceLast, _, _) -> spacing.get().minus(sinceLast),
+        step);
   }
 
   /// @param subject what is waited for, for thread names and refusals

@@ -14,7 +14,7 @@ import reach.cluster.Role;
 
 /// The few log nodes that stand between the catalog and the rest of a large cluster, so that the
 /// voters' work does not grow with the number of nodes. A small cluster has none. Every node
-/// computes the same ones from the founders.
+/// computes the same ones from the founders, and then from the members as the cluster grows.
 public final class Deputies {
   /// The smallest cluster that has deputies.
   public static final int MIN_NODES = 48;
@@ -34,11 +34,15 @@ public final class Deputies {
   private final Map<String, Integer> places;
   private final int nodes;
 
+  /// The founders' deputies, which a node goes by until it has heard from the catalog.
   public Deputies(NodeConfig config) {
-    List<Member> founders = config.founders();
-    nodes = founders.size();
+    this(List.of(), config.founders());
+  }
+
+  private Deputies(List<Member> kept, List<Member> members) {
+    nodes = members.size();
     List<Member> logs =
-        founders.stream().filter(node -> node.has(Role.LOG) && !node.has(Role.CATALOG)).toList();
+        members.stream().filter(node -> node.has(Role.LOG) && !node.has(Role.CATALOG)).toList();
     Map<String, Integer> inDomain = ranks(logs, Member::domain);
     int wanted = Math.clamp(Math.ceilDiv(nodes, NODES_PER_DEPUTY), PER_NODE, MAX_DEPUTIES);
     List<Member> inTurn =
@@ -48,13 +52,24 @@ public final class Deputies {
                     .thenComparing(Member::domain))
             .toList();
     // A deputy would slow its replica. Groups are placed in about this order, so spares come last.
-    ring =
+    Stream<Member> candidates =
         Stream.concat(
-                inTurn.stream().filter(log -> !log.has(Role.SHARD)),
-                inTurn.reversed().stream().filter(log -> log.has(Role.SHARD)))
-            .limit(nodes < MIN_NODES || logs.size() < PER_NODE ? 0 : wanted)
+            inTurn.stream().filter(log -> !log.has(Role.SHARD)),
+            inTurn.reversed().stream().filter(log -> log.has(Role.SHARD)));
+    ring =
+        Stream.concat(kept.stream(), candidates)
+            .distinct()
+            .limit(Math.max(kept.size(), nodes < MIN_NODES || logs.size() < PER_NODE ? 0 : wanted))
             .toList();
-    places = ranks(founders, Member::roles);
+    places = ranks(members, Member::roles);
+  }
+
+  /// These founders' deputies, and as many more as a cluster with these members needs.
+  ///
+  /// @param members those that are not draining, in the order of their joining
+  public Deputies grownTo(List<Member> members) {
+    var grown = new Deputies(ring, members);
+    return grown.ring.size() > ring.size() ? grown : this;
   }
 
   /// Every deputy, with neighbours in different failure domains as far as possible.

@@ -25,13 +25,15 @@ public final class DeputyCalls {
 
   private final Hedger hedger;
   private final Scheduler scheduler;
-  private final List<Member> deputies;
+  private final Member self;
+  private final KnownDeputies known;
   private final DeputyTrust trust;
 
   public DeputyCalls(NodeConfig config, Hedger hedger) {
     this.hedger = hedger;
     scheduler = hedger.scheduler();
-    deputies = new Deputies(config).of(config.self());
+    self = config.self();
+    known = hedger.deputies(config);
     trust = hedger.deputyTrust();
   }
 
@@ -53,29 +55,38 @@ public final class DeputyCalls {
   /// @param read makes the result of a deputy's reply
   /// @param direct gets the same result from the voters
   public <T> T ask(Hedger.Call call, Function<byte[], T> read, Supplier<T> direct) {
+    List<Member> deputies = known.get().of(self);
     if (deputies.isEmpty()) {
       return direct.get();
     }
     // Deputies that answer a ping again get their next chance.
-    if (!isTrusted(call.method()) && areSilent()) {
+    if (!isTrusted(call.method(), deputies) && areSilent(deputies)) {
       deputies.forEach(deputy -> hedger.pingRarely(deputy.rpc()));
       return direct.get();
     }
-    Predicate<Reason> worthRetrying = reason -> reason.retryable() && isTrusted(call.method());
+    Predicate<Reason> worthRetrying =
+        reason -> reason.retryable() && isTrusted(call.method(), deputies);
     try {
       return read.apply(
-          Retry.until(scheduler, call.deadline(), Retry.LATER, worthRetrying, () -> askOnce(call)));
+          Retry.until(
+              scheduler,
+              call.deadline(),
+              Retry.LATER,
+              worthRetrying,
+              () -> askOnce(call, deputies)));
     } catch (Refusal refusal) {
-      if (!refusal.reason().retryable() || isTrusted(call.method()) || call.deadline().passed()) {
+      if (!refusal.reason().retryable()
+          || isTrusted(call.method(), deputies)
+          || call.deadline().passed()) {
         throw refusal;
       }
       return direct.get();
     }
   }
 
-  private byte[] askOnce(Hedger.Call call) {
+  private byte[] askOnce(Hedger.Call call, List<Member> deputies) {
     Duration delay = hedger.delayOf(call);
-    Duration trusted = trust.left(call.method(), patience());
+    Duration trusted = trust.left(call.method(), patience(deputies));
     Duration attempt = delay.multipliedBy(DELAYS_PER_ATTEMPT).plus(SILENT_TRUST);
     // Deputies that have lost the node's trust still get a brief chance to win it back.
     Deadline deadline =
@@ -91,15 +102,15 @@ public final class DeputyCalls {
     return reply;
   }
 
-  private boolean isTrusted(String method) {
-    return trust.holds(method, patience());
+  private boolean isTrusted(String method, List<Member> deputies) {
+    return trust.holds(method, patience(deputies));
   }
 
-  private Duration patience() {
-    return areSilent() ? SILENT_TRUST : Deputies.TRUST;
+  private Duration patience(List<Member> deputies) {
+    return areSilent(deputies) ? SILENT_TRUST : Deputies.TRUST;
   }
 
-  private boolean areSilent() {
+  private boolean areSilent(List<Member> deputies) {
     return deputies.stream().allMatch(hedger::isUnreachable);
   }
 }

@@ -3,6 +3,8 @@ package reach.runtime;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import reach.cluster.Address;
 import reach.rpc.Transport;
 
@@ -14,6 +16,7 @@ final class HealthTable {
   private final Transport transport;
   final Scheduler scheduler;
   final DeputyTrust deputies;
+  final AtomicReference<@Nullable KnownDeputies> knownDeputies = new AtomicReference<>();
   private final Map<Address, Liveness> nodes = new ConcurrentHashMap<>();
   private final Map<String, Map<Address, Peer>> peers = new ConcurrentHashMap<>();
   private final Map<String, LatencyEstimate> latencies = new ConcurrentHashMap<>();

@@ -1,5 +1,7 @@
 package reach.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.cluster.Address;
 import reach.cluster.Member;
+import reach.cluster.NodeConfig;
 import reach.cluster.Quorum;
 import reach.rpc.Transport;
 
@@ -243,6 +246,13 @@ public final class Hedger {
   /// Keeps [#isUnreachable] current for a node that is not being called.
   public void pingRarely(Address node) {
     health.liveness(node).pingRarely();
+  }
+
+  /// This node's, which all its hedgers share.
+  public KnownDeputies deputies(NodeConfig config) {
+    return requireNonNull(
+        health.knownDeputies.updateAndGet(
+            known -> known == null ? new KnownDeputies(config) : known));
   }
 
   DeputyTrust deputyTrust() {

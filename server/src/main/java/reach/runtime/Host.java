@@ -27,6 +27,11 @@ public record Host(
     return new Host(config, hedger.over(other), meters, disk, voters);
   }
 
+  /// As last heard.
+  public Deputies deputies() {
+    return hedger.deputies(config).get();
+  }
+
   public Transport transport() {
     return hedger.transport();
   }

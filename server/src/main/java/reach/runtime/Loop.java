@@ -3,6 +3,7 @@ package reach.runtime;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
@@ -24,24 +25,26 @@ public final class Loop implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final String name;
-  private final long spreadMillis;
+  private final LongSupplier spreadMillis;
   private final Signal woken = new Signal();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private Deadline quietUntil;
   private volatile boolean closed;
 
   public Loop(Scheduler scheduler, String name) {
-    this(scheduler, name, 0);
+    this(scheduler, name, () -> 0);
   }
 
   /// For a step that every node makes against the catalog, and that fails on all at once. The more
   /// nodes there are, the longer the time over which their retries are spread.
   public static Loop onEveryNode(Host host, String name) {
-    long nodes = new Deputies(host.config()).nodesPerDeputy();
-    return new Loop(host.scheduler(), name, RETRY_MILLIS_PER_NODE * nodes);
+    return new Loop(
+        host.scheduler(),
+        name,
+        () -> (long) RETRY_MILLIS_PER_NODE * host.deputies().nodesPerDeputy());
   }
 
-  private Loop(Scheduler scheduler, String name, long spreadMillis) {
+  private Loop(Scheduler scheduler, String name, LongSupplier spreadMillis) {
     this.spreadMillis = spreadMillis;
     this.scheduler = scheduler;
     this.name = name;
@@ -73,9 +76,10 @@ public final class Loop implements AutoCloseable {
   }
 
   private Duration retry() {
-    return spreadMillis == 0
+    long spread = spreadMillis.getAsLong();
+    return spread == 0
         ? Timing.RETRY_PERIOD
-        : Timing.RETRY_PERIOD.plusMillis(Math.floorMod(scheduler.randomLong(), spreadMillis));
+        : Timing.RETRY_PERIOD.plusMillis(Math.floorMod(scheduler.randomLong(), spread));
   }
 
   private void report(Exception failure) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reach.sim.ScenarioTest.play;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,11 +16,14 @@ import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.BlockPage;
+import reach.manifest.Command;
 import reach.runtime.Deputies;
 import reach.runtime.DeputyCalls;
 import reach.runtime.Hedger;
+import reach.runtime.Host;
 import reach.runtime.Versioned;
 import reach.sim.Cluster.Shape;
+import reach.wire.FormatLevel;
 
 /// Log nodes that lose all their deputies.
 class DeputiesGoneTest {
@@ -201,6 +206,40 @@ class DeputiesGoneTest {
           var report = cluster.on(replica, node -> node.roles.shards().orElseThrow().report());
           assertThat(report.claim(1).orElseThrow().applied()).isEqualTo(last);
           cluster.clients.busy = true;
+        });
+  }
+
+  @Test
+  void aClusterThatGrowsGetsDeputiesAndReplacesOneThatIsDrained() {
+    FormatLevel.learn(FormatLevel.THIRD);
+    ScenarioTest.play(
+        Cluster.Shape.SMALL,
+        cluster -> {
+          cluster.raft.commit(new Command.RaiseLevel(FormatLevel.THIRD));
+          Host gateway = cluster.nodes.getFirst().host;
+          Stream.generate(cluster::addNode).limit(Deputies.MIN_NODES - 6).forEach(_ -> {});
+          cluster.await("all", () -> cluster.status().nodes().size() > Deputies.MIN_NODES);
+          cluster.awaitHealthy();
+          cluster.passSeconds(2);
+          List<Member> first = gateway.deputies().all();
+          assertThat(first).hasSize(3).noneMatch(gateway.config().founders()::contains);
+          assertThat(cluster.nodes).allMatch(node -> node.host.deputies().all().equals(first));
+
+          var methods = new HashSet<String>();
+          cluster.network.forgery =
+              (method, _) -> {
+                methods.add(method);
+                return null;
+              };
+          int refused = cluster.clients.refused;
+          SimNode retired = cluster.node(first.getFirst().name());
+          Operator.drain(cluster, retired);
+          cluster.awaitHealthy();
+          retired.kill();
+          cluster.passSeconds(10);
+          assertThat(gateway.deputies().all()).hasSize(3).doesNotContain(retired.member);
+          assertThat(methods).contains(BlockPage.DEPUTY_POLL_METHOD, "broadcast.relay");
+          assertThat(cluster.clients.refused).isEqualTo(refused);
         });
   }
 

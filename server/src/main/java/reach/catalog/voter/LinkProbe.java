@@ -13,7 +13,6 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
-import reach.runtime.Deputies;
 import reach.runtime.Host;
 
 /// Measures a voter's [Links], by asking nodes to call it back. Raft and the heartbeats use only
@@ -26,13 +25,11 @@ public final class LinkProbe {
 
   private final Host host;
   private final Function<Role, List<Member>> ring;
-  private final List<Member> deputies;
 
   /// @param ring a role's nodes, in the same order on every voter
   LinkProbe(Host host, Function<Role, List<Member>> ring) {
     this.host = host;
     this.ring = ring;
-    deputies = new Deputies(host.config()).all();
   }
 
   /// Every node's part.
@@ -73,6 +70,7 @@ public final class LinkProbe {
     if (role == Role.CATALOG) {
       return host.voters().all().stream();
     }
+    List<Member> deputies = host.deputies().all();
     if (deputies.isEmpty()) {
       return ring.apply(role).stream();
     }

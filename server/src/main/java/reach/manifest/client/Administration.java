@@ -407,7 +407,7 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
 
   private void requireRetired(Layout known, String node, Deadline deadline) {
     var _ = ViewChanges.forget(known, node);
-    if (manifest.isDeputy(node)) {
+    if (manifest.isFoundingDeputy(node)) {
       throw new Refusal(
           Reason.CONFLICT, node + " is a deputy, and must keep running although it is drained");
     }

@@ -10,7 +10,6 @@ import reach.manifest.Audit;
 import reach.manifest.BlockPage;
 import reach.manifest.Bulletin;
 import reach.manifest.ClusterStatus;
-import reach.runtime.Deputies;
 import reach.runtime.Hedger;
 import reach.runtime.Host;
 import reach.runtime.Timing;
@@ -31,12 +30,10 @@ public final class LeaderRelay {
 
   private final Host host;
   private final ManifestClient manifest;
-  private final List<Member> deputies;
 
   private LeaderRelay(Host host, ManifestClient manifest) {
     this.host = host;
     this.manifest = manifest;
-    deputies = new Deputies(host.config()).of(host.config().self());
   }
 
   /// Lets this node pass on what the leader itself has just told it.
@@ -79,6 +76,7 @@ public final class LeaderRelay {
     if (!host.config().self().has(Role.GATEWAY) || !manifest.missesHeartbeats()) {
       return;
     }
+    List<Member> deputies = host.deputies().of(host.config().self());
     List<Member> sources = deputies.isEmpty() ? host.voters().all() : deputies;
     Deadline deadline = host.scheduler().after(Timing.QUICK_TIMEOUT);
     var call = new Hedger.Call(BULLETIN, new byte[0], Timing.LEADER_HEDGE_DELAY, deadline);

@@ -40,6 +40,7 @@ import reach.cluster.Role;
 import reach.cluster.VoterSet;
 import reach.rpc.LocalNetwork;
 import reach.rpc.Transport;
+import reach.runtime.Deputies;
 import reach.runtime.Hedgers;
 import reach.sketch.Sharding;
 
@@ -168,7 +169,15 @@ final class Voters implements AutoCloseable {
       Transport transport = network.join(self.rpc());
       transports[i] = transport;
       servers[i] =
-          new Voter(config, known[i], machines[i], transport, marksOf(self), () -> {}, settings);
+          new Voter(
+              config,
+              known[i],
+              () -> !new Deputies(config).all().isEmpty(),
+              machines[i],
+              transport,
+              marksOf(self),
+              () -> {},
+              settings);
       servers[i].start(transport);
     }
   }

@@ -48,7 +48,7 @@ class CopiesOfASettingTest {
     var machine = new ManifestMachine(config);
     var voter =
         new GroupCommit(
-            Duration.ZERO,
+            () -> Duration.ZERO,
             (commands, _) -> new CommitResult(commands.stream().map(machine::apply).toList(), 0));
 
     CommitResult both = voter.submit(List.of(sentFor(setting), sentFor(setting)), deadline);
