@@ -28,6 +28,9 @@ final class Regrouper {
   /// A query that began just before its snapshot expired has ended by then.
   private static final Duration DROP_DELAY = Duration.ofMinutes(1);
 
+  /// Gateways repeat their rounds at a whole new set for at least this long before it serves.
+  private static final Duration WARM_UP = Duration.ofSeconds(5);
+
   /// A build keeps the whole log. It is given up while the log nodes have this part of that left.
   private static final int LOG_HEADROOM_DIVISOR = 4;
 
@@ -134,7 +137,10 @@ final class Regrouper {
       next =
           switch (comparison.update(observation, observation.layout().sets().serving(), target)) {
             case PENDING -> null;
-            case EQUAL -> new Command.SwitchGroups(observation.progress().epoch(), target.serial());
+            case EQUAL ->
+                comparison.age().compareTo(WARM_UP) < 0
+                    ? null
+                    : new Command.SwitchGroups(observation.progress().epoch(), target.serial());
             case DIFFERENT ->
                 new Command.CancelRegrouping(
                     target.serial(), "the new groups differed from the old");

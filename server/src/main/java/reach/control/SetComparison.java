@@ -1,5 +1,6 @@
 package reach.control;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,10 @@ final class SetComparison {
     return first.equals(second) ? Result.EQUAL : Result.DIFFERENT;
   }
 
+  Duration age() {
+    return Duration.ofNanos(host.scheduler().clock().nanos() - startNanos);
+  }
+
   private OptionalLong sum(Observation observation, GroupSet set) {
     long sum = 0;
     boolean whole = true;
@@ -73,8 +78,8 @@ final class SetComparison {
       Member holder = holders.get(Math.floorMod(turn + group, holders.size()));
       byte[] request = Versioned.write(new ExportServer.ChecksumRequest(group, snapshot));
       // A call may be lost, or wait its turn behind many large groups. So each gets more time.
-      long spentNanos = host.scheduler().clock().nanos() - startNanos;
-      Deadline deadline = host.scheduler().after(Timing.LONG_TIMEOUT.plusNanos(spentNanos));
+
+      Deadline deadline = host.scheduler().after(Timing.LONG_TIMEOUT.plus(age()));
       replies.put(
           group, host.transport().call(holder.rpc(), ExportServer.CHECKSUM, request, deadline));
     }

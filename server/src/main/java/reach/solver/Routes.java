@@ -89,6 +89,12 @@ public final class Routes {
     return new Gather(sets(), this::toAll, snapshot, deadline);
   }
 
+  /// The same in one set, which need not serve.
+  Gather gather(GroupSet set, long snapshot, Deadline deadline) {
+    return new Gather(
+        new GroupSets(List.of(set), null, set.serial(), null), this::toAll, snapshot, deadline);
+  }
+
   Scheduler scheduler() {
     return hedger.scheduler();
   }
