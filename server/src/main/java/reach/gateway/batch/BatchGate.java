@@ -1,9 +1,8 @@
 package reach.gateway.batch;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.function.Supplier;
+import reach.base.Clock;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -11,8 +10,8 @@ import reach.gateway.http.Exchange;
 import reach.runtime.Timing;
 import reach.solver.CatchUp;
 
-/// Leaves large batches unread while the gateway [catches up][CatchUp]. They are then read a few at
-/// a time until none waits, since together they would overfill their queue.
+/// Leaves large batches unread while the gateway [catches up][CatchUp]. They then pass through a
+/// [Backlog] until none waits, since together they would overfill their queue. Thread-safe.
 final class BatchGate {
   /// For less than this, a refusal would cost about as much as the batch.
   private static final long SMALL_BYTES = 64 << 10;
@@ -21,81 +20,62 @@ final class BatchGate {
   /// all its batches here.
   private static final Duration REFUSAL_DELAY = Duration.ofMillis(500);
 
-  private static final int AT_ONCE = 2 + Runtime.getRuntime().availableProcessors();
-
-  /// One goes on at least this often, so that slow uploads cannot keep every turn.
-  private static final Duration LONGEST_GAP = Duration.ofMillis(500);
-
   private final Supplier<CatchUp.Batches> rule;
-  private final Queue<Object> waiting = new ArrayDeque<>();
-  private int reading;
-  private Deadline nextAnyway = Deadline.after(Duration.ZERO);
+  private final Backlog backlog;
 
-  BatchGate(Supplier<CatchUp.Batches> rule) {
+  BatchGate(Supplier<CatchUp.Batches> rule, ParserCores parsers) {
     this.rule = rule;
+    int atOnce = 2 + Runtime.getRuntime().availableProcessors();
+    backlog = new Backlog(Clock.SYSTEM, atOnce, parsers::areAllTaken);
   }
 
   /// Reads a batch once it may, or refuses it.
   <T> T read(Exchange exchange, Supplier<T> reader) {
     long length = exchange.context().req().getContentLengthLong();
     boolean isSmall = length >= 0 && length <= SMALL_BYTES;
-    if (isSmall || (rule.get() == CatchUp.Batches.TAKE && !isBacklogged())) {
+    if (isSmall || isOpen()) {
       return reader.get();
     }
-    awaitTurn(exchange.holdDeadline());
+    Backlog.Ticket ticket = join();
     try {
+      awaitTurn(ticket, exchange.holdDeadline());
       return reader.get();
     } finally {
-      endTurn();
+      leave(ticket);
     }
   }
 
-  private void awaitTurn(Deadline deadline) {
-    var place = new Object();
-    synchronized (this) {
-      waiting.add(place);
-    }
+  private synchronized boolean isOpen() {
+    return backlog.isEmpty() && rule.get() == CatchUp.Batches.TAKE;
+  }
+
+  private synchronized Backlog.Ticket join() {
+    return backlog.join();
+  }
+
+  private synchronized void awaitTurn(Backlog.Ticket ticket, Deadline deadline) {
+    Deadline refusal = Deadline.after(REFUSAL_DELAY);
     try {
-      Deadline refusal = Deadline.after(REFUSAL_DELAY);
       while (true) {
         CatchUp.Batches now = rule.get();
         if (now == CatchUp.Batches.REFUSE && refusal.passed()) {
           throw new Refusal(Reason.UNAVAILABLE, "this gateway is catching up; ask another");
         }
-        if (takeTurn(place, now == CatchUp.Batches.TAKE)) {
+        if (now == CatchUp.Batches.TAKE && backlog.tryStart(ticket)) {
+          notifyAll();
           return;
         }
         deadline.check("this gateway to catch up");
+        wait(Timing.UPKEEP_PERIOD.toMillis());
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new Refusal(Reason.UNAVAILABLE, "the gateway is stopping");
-    } finally {
-      synchronized (this) {
-        waiting.remove(place);
-        notifyAll();
-      }
     }
   }
 
-  private synchronized boolean isBacklogged() {
-    return !waiting.isEmpty();
-  }
-
-  /// Waits a little if it cannot.
-  @SuppressWarnings("WaitNotInLoop") // Its caller loops.
-  private synchronized boolean takeTurn(Object place, boolean isOpen) throws InterruptedException {
-    if (isOpen && place.equals(waiting.peek()) && (reading < AT_ONCE || nextAnyway.passed())) {
-      reading++;
-      nextAnyway = Deadline.after(LONGEST_GAP);
-      return true;
-    }
-    wait(Timing.RETRY_PERIOD.toMillis());
-    return false;
-  }
-
-  private synchronized void endTurn() {
-    reading--;
+  private synchronized void leave(Backlog.Ticket ticket) {
+    backlog.leave(ticket);
     notifyAll();
   }
 }

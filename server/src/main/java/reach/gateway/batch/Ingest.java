@@ -125,7 +125,7 @@ public final class Ingest {
     this.backend = backend;
     this.cluster = cluster;
     this.heldBatches = heldBatches;
-    gate = new BatchGate(backend.largeBatches());
+    gate = new BatchGate(backend.largeBatches(), parsers);
     live = new SendWindow(backend.manifest(), SendWindow.Traffic.LIVE, Role.GATEWAY);
     bulk = new SendWindow(backend.manifest(), SendWindow.Traffic.BULK, Role.GATEWAY);
     sharding = config.sharding();

@@ -36,6 +36,10 @@ final class ParserCores {
     return waiter.granted;
   }
 
+  synchronized boolean areAllTaken() {
+    return free == 0;
+  }
+
   synchronized void release() {
     Waiter next = waiting.poll();
     if (next == null) {
