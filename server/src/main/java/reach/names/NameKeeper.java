@@ -2,6 +2,7 @@ package reach.names;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import java.io.InterruptedIOException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -28,6 +29,9 @@ final class NameKeeper {
   /// Leaves the core to the plans that have waited for a start. It also follows a failure.
   private static final Duration REST = Duration.ofSeconds(30);
 
+  /// The index is written whole, so during a long load that may take one part in so many of the time.
+  private static final int TIME_PARTS = 5;
+
   private static final int PIECE_BYTES = 2 << 20;
   private static final Duration PIECE_PAUSE = Duration.ofMillis(25);
 
@@ -42,6 +46,7 @@ final class NameKeeper {
   private final KeptOrders orders;
   private final Thread thread;
   private final Stamps stamps;
+  private final NameTable table;
   private final Follower follower;
 
   /// Of this process's own copies.
@@ -50,6 +55,7 @@ final class NameKeeper {
   private Mark stamped = Mark.START;
   private byte[] stamp = {};
   private boolean hasCleared;
+  private long cellBytes;
 
   NameKeeper(
       Disk disk,
@@ -59,7 +65,9 @@ final class NameKeeper {
       Region locators,
       KeptOrders orders,
       Stamps stamps,
+      NameTable table,
       Follower follower) {
+    this.table = table;
     this.stamps = stamps;
     this.follower = follower;
     this.disk = disk;
@@ -94,11 +102,11 @@ final class NameKeeper {
   }
 
   /// Brings the copies up to a mark, if it has enough new names. Returns how long to pause.
-  synchronized Duration step(Mark mark, int leastNewNames) throws InterruptedException {
+  synchronized Duration step(Mark mark, int leastNewNames) {
     orders.giveWay();
     try {
       if (mark.names() - kept.names() >= leastNewNames) {
-        extend(mark);
+        return extend(mark);
       } else if (kept.names() > 0) {
         requireRoom(kept);
       } else if (!hasCleared && follower.taken().equals(Optional.of(Mark.START))) {
@@ -130,15 +138,41 @@ final class NameKeeper {
     }
   }
 
-  private void extend(Mark mark) throws IOException, InterruptedException {
+  private Duration extend(Mark mark) throws IOException {
     if (kept.names() == 0) {
       disk.createFolder(folder);
     }
     text.extend(mark.textBytes(), mark);
     locators.extend(mark.locatorBytes(), mark);
-    replace(
-        KeptNames.MARK, new KeptNames(seed, mark, text.checksum(), locators.checksum()).toBytes());
+    var names = new KeptNames(seed, mark, text.checksum(), locators.checksum());
+    long startNanos = System.nanoTime();
+    long wanted = text.bytes + locators.bytes + table.index().bytesUsed();
+    Path cells = folder.resolve(KeptIndex.CELLS + ".new");
+    disk.delete(cells);
+    if (wanted <= (disk.spareBytes(folder) + text.bytes + locators.bytes) / DISK_PARTS) {
+      byte[] index = KeptIndex.write(names, table.text(), table.index(), page -> add(cells, page));
+      disk.rename(cells, folder.resolve(KeptIndex.CELLS));
+      cellBytes = disk.size(folder.resolve(KeptIndex.CELLS));
+      replace(KeptIndex.INDEX, index);
+    } else {
+      deleteIndex();
+    }
+    replace(KeptNames.MARK, names.toBytes());
     kept = mark;
+    return Duration.ofNanos((TIME_PARTS - 1) * (System.nanoTime() - startNanos));
+  }
+
+  /// Syncs as it goes, since unwritten pages would pile up, and hold up the syncs of the node's
+  /// other roles.
+  private void add(Path file, byte[] piece) throws IOException {
+    disk.append(file, piece);
+    disk.sync(file);
+    try {
+      Thread.sleep(PIECE_PAUSE.multipliedBy(piece.length).dividedBy(PIECE_BYTES));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
   }
 
   private void replace(String name, byte[] content) throws IOException {
@@ -151,16 +185,26 @@ final class NameKeeper {
   }
 
   private void requireRoom(Mark mark) throws IOException {
-    long room = (disk.spareBytes(folder) + text.bytes + locators.bytes) / DISK_PARTS;
+    long room = (disk.spareBytes(folder) + text.bytes + locators.bytes + cellBytes) / DISK_PARTS;
+    if (mark.textBytes() + mark.locatorBytes() + cellBytes > room) {
+      deleteIndex();
+    }
     if (mark.textBytes() + mark.locatorBytes() > room) {
       throw new IOException("the disk has too little room");
     }
+  }
+
+  private void deleteIndex() throws IOException {
+    disk.delete(folder.resolve(KeptIndex.INDEX));
+    disk.delete(folder.resolve(KeptIndex.CELLS));
+    cellBytes = 0;
   }
 
   private void drop() {
     kept = Mark.START;
     stamped = Mark.START;
     hasCleared = true;
+    cellBytes = 0;
     text.forget();
     locators.forget();
     try {
@@ -183,7 +227,7 @@ final class NameKeeper {
     }
 
     /// The first copy is made under another name. An earlier process's mark fits it too.
-    void extend(long end, Mark mark) throws IOException, InterruptedException {
+    void extend(long end, Mark mark) throws IOException {
       if (bytes > 0) {
         append(file, end, mark);
         return;
@@ -194,17 +238,14 @@ final class NameKeeper {
       disk.rename(first, file);
     }
 
-    private void append(Path file, long end, Mark mark) throws IOException, InterruptedException {
+    private void append(Path file, long end, Mark mark) throws IOException {
       while (bytes < end) {
         requireRoom(mark);
         long length = Math.min(PIECE_BYTES - bytes % PIECE_BYTES, end - bytes);
         byte[] piece = source.memory().asSlice(bytes, length).toArray(JAVA_BYTE);
-        disk.append(file, piece);
-        // Unwritten pages would pile up, and hold up the syncs of the node's other roles.
-        disk.sync(file);
+        add(file, piece);
         checksum.update(piece);
         bytes += length;
-        Thread.sleep(PIECE_PAUSE);
       }
       if (disk.size(file) != bytes) {
         throw new IOException("another program has changed " + file);

@@ -1,11 +1,14 @@
 package reach.names;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static reach.names.Samples.list;
 import static reach.names.Samples.names;
 import static reach.names.Samples.patient;
 
+import java.nio.file.StandardOpenOption;
+import java.io.IOError;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -135,7 +138,7 @@ class KeptNamesTest {
     assertThat(entriesReplayedByAStart()).isEqualTo(2);
     FileUtils.copyDirectory(kept("").toFile(), sound.toFile());
     for (String file :
-        List.of(KeptNames.TEXT, KeptNames.LOCATORS, KeptNames.MARK, KeptNames.STAMP)) {
+        List.of(KeptNames.TEXT, KeptNames.LOCATORS, KeptNames.MARK, KeptNames.STAMP, KeptIndex.INDEX)) {
       byte[] bytes = Files.readAllBytes(sound.resolve(file));
       for (int at = 0; at < bytes.length; at++) {
         byte[] flipped = bytes.clone();
@@ -165,6 +168,40 @@ class KeptNamesTest {
       assertThat(entriesReplayedByAStart()).isEqualTo(3);
     }
     assertThat(entriesReplayedByAStart()).isZero();
+  }
+
+  @Test
+  void anIndexThatIsDamagedOrCutIsMadeAgainFromTheKeptNames() throws Exception {
+    for (int from = 0; from < 140_000; from += 20_000) {
+      log(names(from, from + 20_000));
+    }
+    assertThat(entriesReplayedByAStart()).isEqualTo(7);
+    byte[] sound = Files.readAllBytes(kept(KeptIndex.CELLS));
+    assertThat(sound.length).isGreaterThan(2 * HashIndex.PAGE_BYTES);
+    byte[] lastPageLost = sound.clone();
+    Arrays.fill(lastPageLost, sound.length - HashIndex.PAGE_BYTES, sound.length, (byte) 0);
+
+    for (byte[] damaged : List.of(lastPageLost, Arrays.copyOf(sound, sound.length - 1))) {
+      Files.write(kept(KeptIndex.CELLS), damaged);
+      assertThat(entriesReplayedByAStart()).isZero();
+    }
+  }
+
+  @Test
+  void aNameThatWasDamagedBeforeItWasKeptWithItsIndexStopsOnlyOneStart() throws Exception {
+    logAnew("a", "b", "c");
+    assertThat(entriesReplayedByAStart()).isEqualTo(3);
+    try (var dictionary = open()) {
+      assertHasTheLog(dictionary);
+      // This start has mapped the file.
+      Files.write(kept(KeptNames.TEXT), new byte[] {'a', 'x'}, StandardOpenOption.WRITE);
+      dictionary.keepNow();
+    }
+    try (var dictionary = open()) {
+      dictionary.sync(patient());
+      assertThatThrownBy(() -> dictionary.names().name(1)).isInstanceOf(IOError.class);
+    }
+    assertThat(entriesReplayedByAStart()).isEqualTo(3);
   }
 
   @Test
