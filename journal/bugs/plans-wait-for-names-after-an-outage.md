@@ -38,7 +38,7 @@ No start with a copy refused a plan once it listened. Orders and ties were not t
 
 **Options that lost,** none built. Mapping files that keep their names needs no second copy, but cutting one would stop the node. Keeping the index too would save about 2 s, and would be written whole each time.
 
-**Still open.** The copy is made from 30 s after a start, and took 23 s more. A gateway that is killed before that, or has a new or nearly full disk, replays the log. The margin is also thin: about 10 s go to starting and compiling the JVM, and neither 40M names nor a cluster of many nodes was run.
+**Still open then,** and [mostly closed since](../catching-up.md#starting-from-disk). The copy is made from 30 s after a start, and took 23 s more. A gateway that is killed before that, or has a new or nearly full disk, replays the log. The margin is also thin: about 10 s go to starting and compiling the JVM, and neither 40M names nor a cluster of many nodes was run.
 
 **Tests.** `KeptNamesTest`, in which `aRestartSoonAfterAnotherReplaysNothing` is expected to fail, `KeptOrdersTest` and `TiedNamesTest`.
 They replace a test that asked a restart not to read the log, which it must do to check the copy. On real nodes with 1.2M to 1.5M names, exact counts stayed right through a roll to 0.7.0 and back, and with the copies cut under a running gateway.

@@ -1,7 +1,12 @@
 package reach.ops;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import reach.faults.TestPorts;
+import java.time.Duration;
+import java.nio.file.attribute.FileTime;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -14,6 +19,8 @@ import reach.ops.deploy.NodeProcesses;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LauncherIT {
+  private static final String CACHED = "with its ahead-of-time cache";
+
   @TempDir Path temp;
 
   @Test
@@ -47,6 +54,45 @@ class LauncherIT {
     assertThat(Path.of(folder.group(1))).doesNotExist();
     assertThat(NodeProcesses.running().keySet())
         .noneMatch(node -> node.startsWith(folder.group(1)));
+  }
+
+  @Test
+  void aNodeUsesThePreparedCacheAndStartsWithoutOneThatIsStaleOrDamaged() throws Exception {
+    String archive = Outcome.ofProcess(temp, Outcome.LAUNCHER, "release").succeeded().strip();
+    Outcome.ofProcess(temp, "tar", "-xzf", archive, "--strip-components=1").succeeded();
+    Files.writeString(temp.resolve("hosts"), "127.0.0.1:" + TestPorts.reserve() + "\n");
+    Outcome.ofProcess(temp, "./reach", "configure", "--hosts=hosts", "--dir=cluster").succeeded();
+    Outcome.ofProcess(temp, "./reach", "prepare").succeeded();
+    assertThat(logOfAStart()).contains(CACHED);
+
+    Path jar = temp.resolve("lib/reach.jar");
+    FileTime built = Files.getLastModifiedTime(jar);
+    Files.setLastModifiedTime(jar, FileTime.from(built.toInstant().plusSeconds(60)));
+    assertThat(logOfAStart()).doesNotContain(CACHED);
+
+    Files.setLastModifiedTime(jar, built);
+    try (var cache = new RandomAccessFile(temp.resolve("lib/reach.aot").toFile(), "rw")) {
+      cache.seek(cache.length() / 2);
+      cache.writeBytes("damage");
+    }
+    assertThat(logOfAStart()).doesNotContain(CACHED);
+  }
+
+  private String logOfAStart() throws Exception {
+    Path log = temp.resolve("log");
+    Process node =
+        new ProcessBuilder("sh", "-c", "exec ./reach node cluster/nodes/*")
+            .directory(temp.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    try {
+      return await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> Files.readString(log), text -> text.contains("is listening"));
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
   }
 
   @Test
