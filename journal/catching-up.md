@@ -34,7 +34,7 @@ A poll that is over 200 snapshots behind is hedged only after 1.5 s.
 |---|---|
 | two at a time, and each after 5 s at the latest | With 8 planners and 200,000 changes a second, 6 batches were saved in the 35 s after the gateways were ready. They overfilled their queue, which cut every deadline to 15 s, so batches were parsed, refused and sent again. |
 | in order, three at a time and at least two a second; a parsed batch always gets 5 s | With 4 planners and 60,000 a second, the backlog was gone in 35 s. But on 16 machines, with 64 senders for each gateway, about 10 of 130 batches were saved in 77 s. Each waited until its sender had given up. |
-| **fresh ones first, and no further turn while the parser is busy** | COLLAPSE |
+| **fresh ones first, and no further turn while the parser is busy** | With 8 planners and 100,000 a second it saved 77,000 a second over the run, against 10,500 for the row above, in one run each. A stale batch waited up to 99 s. It has not run on separate machines. |
 
 ## Starting from disk
 
@@ -53,6 +53,26 @@ A node's commit mark shows it exactly, as the node talks to no catalog that lack
 | with the cache | 5.1 | 2.0 |
 | and without the parser of commands | 3.5 | 1.4 |
 
-FORTY
+## Every node is killed
+
+24 nodes shared 32 quiet cores, with 200M wide pairs, 80 planners and 2M changes a second. 0.8.0 and this build took turns, so the difference includes all of this release's other work. Nothing was refused.
+
+| seconds from the kill | 0.8.0 | now |
+|---|---|---|
+| the catalog has a leader | 9.3, 8.4, 8.4 | 8.0, 7.4, 6.5 |
+| the first plan | 18.6, 15.8, 16.5 | 15.2, 14.3, 13.3 |
+| the longest wait of a plan | 31.7, 28.4, 27.4 | 17.7, 17.1, 16.8 |
+| the longest wait of a batch | 15.2, 14.0, 12.7 | 20.3, 18.9, 18.1 |
+
+So the goal of 10 and 15 s is missed, and batches pay 5 s. What remains is a chain: the voters, and then the replicas.
+
+**With 40M names the limit of 30 s was not met** on three pinned cores of a busy machine. One gateway served 20 planners, the shard node had the second core, and the voter, the log and the benchmark shared the third. Each row is one run.
+
+| | the names' thread, core-s | the shard node is ready, s | the gateway | longest wait |
+|---|---|---|---|---|
+| the copy, with a stamp | 6.6 | 16.7 | 17.9 | 32 |
+| and the index | 1.7 | 19.6 | 21.2 | 47 |
+
+The index saves 5 core-s, but the gateway then only waits for the replicas. After that the 20 cold plans share its core with the compilers. Why the second run's took twice as long was not found.
 
 **Not built.** A shard node opens its replicas only once the catalog answers, which put 2 to 10 s on the path here. Checking the signed jar that reads certificates takes about 0.7 s of every start. The compilers still take a third of a start.

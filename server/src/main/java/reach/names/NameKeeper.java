@@ -2,8 +2,8 @@ package reach.names;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import java.io.InterruptedIOException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +29,8 @@ final class NameKeeper {
   /// Leaves the core to the plans that have waited for a start. It also follows a failure.
   private static final Duration REST = Duration.ofSeconds(30);
 
-  /// The index is written whole, so during a long load that may take one part in so many of the time.
+  /// The index is written whole, so during a long load that may take one part in so many of the
+  /// time.
   private static final int TIME_PARTS = 5;
 
   private static final int PIECE_BYTES = 2 << 20;

@@ -7,12 +7,12 @@ import static reach.names.Samples.list;
 import static reach.names.Samples.names;
 import static reach.names.Samples.patient;
 
-import java.nio.file.StandardOpenOption;
 import java.io.IOError;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -138,7 +138,8 @@ class KeptNamesTest {
     assertThat(entriesReplayedByAStart()).isEqualTo(2);
     FileUtils.copyDirectory(kept("").toFile(), sound.toFile());
     for (String file :
-        List.of(KeptNames.TEXT, KeptNames.LOCATORS, KeptNames.MARK, KeptNames.STAMP, KeptIndex.INDEX)) {
+        List.of(
+            KeptNames.TEXT, KeptNames.LOCATORS, KeptNames.MARK, KeptNames.STAMP, KeptIndex.INDEX)) {
       byte[] bytes = Files.readAllBytes(sound.resolve(file));
       for (int at = 0; at < bytes.length; at++) {
         byte[] flipped = bytes.clone();
