@@ -68,7 +68,7 @@ class DensityTest {
   }
 
   @Test
-  void measuresOnlyAStoreThatIsFull() {
+  void measuresOnlyAStoreThatIsFull() throws IOException {
     assertThat(run("plans")).isEqualTo(1);
     assertThat(output.toString()).contains("run the step `load` first");
 
@@ -78,6 +78,9 @@ class DensityTest {
         .contains("ns a pair", "all sizes", "most MB held", "columns", "in all: ", "blocks read")
         .containsPattern("[0-9] plans a second");
     assertThat(run("plans")).as(output::toString).isZero();
+    try (Store store = LsmStore.open(folder.resolve("deep-1000000-1"), "density/0")) {
+      assertThat(store.hasDays()).isTrue();
+    }
   }
 
   @Test
@@ -97,7 +100,7 @@ class DensityTest {
   }
 
   private int run(String... steps) {
-    String options = "density --pairs 1M --groups 2 --plans 1 --live-seconds 1 ";
+    String options = "density --pairs 1M --groups 2 --plans 1 --live-seconds 1 --expiring 50 ";
     List<String> words = List.of((options + String.join(" ", steps) + " --dir").split(" ", -1));
     String[] args = words.toArray(new String[words.size() + 1]);
     args[words.size()] = folder.toString();
