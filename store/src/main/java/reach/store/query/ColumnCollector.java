@@ -18,6 +18,10 @@ final class ColumnCollector implements Scanner.ListVisitor {
 
   private final IntArrayList owners = new IntArrayList();
 
+  static final boolean FLAT = reach.store.Tried.or("flat", 0) == 1;
+  static final ThreadLocal<int[]> KEPT = ThreadLocal.withInitial(() -> new int[0]);
+  private int[] all = KEPT.get();
+  private final IntArrayList ends = new IntArrayList();
   private long pairs;
 
   ColumnCollector(int columns, Buckets buckets, int maxWeight) {
@@ -34,7 +38,11 @@ final class ColumnCollector implements Scanner.ListVisitor {
     pairs += to - from;
     if (pairs <= maxWeight) {
       lengths[place] += to - from;
-      pieces.add(Arrays.copyOfRange(piece, from, to));
+      if (FLAT) {
+        all = it.unimi.dsi.fastutil.ints.IntArrays.grow(all, (int) pairs, (int) pairs - (to - from));
+        System.arraycopy(piece, from, all, (int) pairs - (to - from), to - from);
+        ends.add((int) pairs);
+      } else pieces.add(Arrays.copyOfRange(piece, from, to));
       owners.add(place);
     }
   }
@@ -57,6 +65,15 @@ final class ColumnCollector implements Scanner.ListVisitor {
     Lists columns = Lists.ofLengths(lengths);
     int[] next = columns.starts().clone();
     HouseholdSet.Places places = seen.places();
+    if (FLAT) {
+      places.replace(all, (int) pairs, columns.entries());
+      for (int i = 0, from = 0; i < ends.size(); from = ends.getInt(i++)) {
+        int owner = owners.getInt(i);
+        System.arraycopy(all, from, columns.entries(), next[owner], ends.getInt(i) - from);
+        next[owner] += ends.getInt(i) - from;
+      }
+      KEPT.set(all);
+    }
     for (int i = 0; i < pieces.size(); i++) {
       int owner = owners.getInt(i);
       places.write(pieces.get(i), columns.entries(), next[owner]);

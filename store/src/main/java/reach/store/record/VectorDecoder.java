@@ -38,6 +38,14 @@ public final class VectorDecoder {
   private static final IntVector FROM_4 = onesFrom(4);
   private static final IntVector FROM_8 = onesFrom(8);
 
+  /// For each byte, eight ints that begin with the places of its ones.
+  private static final int[] ONES =
+      IntStream.range(0, Byte.SIZE << Byte.SIZE)
+          .map(
+              i -> Integer.numberOfTrailingZeros(Integer.expand(1 << i % Byte.SIZE, i / Byte.SIZE)))
+          .toArray();
+
+  static final boolean TABLE = LANES == 8 && reach.store.Tried.or("table", 1) == 1, STOP = reach.store.Tried.or("stop", 1) == 1;
   /// -1, and then the places of the ones in the unary lengths.
   private final int[] ones = new int[BlockFormat.RECORDS + 2 * LANES];
 
@@ -60,10 +68,11 @@ public final class VectorDecoder {
     int header = LittleEndian.intAt(in, start);
     int gaps = header & 255;
     findOnes(in, start + (header >>> 16), gaps);
-    addUpGaps(in, start + BlockFormat.HEADER, gaps, (header >>> 8) & 255);
     long base = Long.compress(first, mask);
-    int begin = countBelow(Records.ceilingIn(mask, from) - base, gaps);
-    int count = Math.max(0, countBelow(Records.ceilingIn(mask, until) - base, gaps) - begin);
+    long end = Records.ceilingIn(mask, until) - base;
+    int added = addUpGaps(in, start + BlockFormat.HEADER, gaps, (header >>> 8) & 255, end);
+    int begin = countBelow(Records.ceilingIn(mask, from) - base, added);
+    int count = Math.max(0, countBelow(end, added) - begin);
     expand(begin, count, base, mask, records, to);
     return to + count;
   }
@@ -71,14 +80,21 @@ public final class VectorDecoder {
   private void findOnes(byte[] in, int start, int count) {
     ones[0] = -1;
     for (int found = 0, bit = 0; found < count; bit += LANES) {
-      long word = LittleEndian.charAt(in, start + (bit >>> 3)) & ((1L << LANES) - 1);
-      IOTA.add(bit).compress(VectorMask.fromLong(INTS, word)).intoArray(ones, 1 + found);
-      found += Long.bitCount(word);
+      int word = LittleEndian.charAt(in, start + (bit >>> 3)) & ((1 << LANES) - 1);
+      if (TABLE) {
+        // AVX2 takes many instructions to compress by a scalar mask.
+        IntVector.fromArray(INTS, ONES, LANES * word).add(bit).intoArray(ones, 1 + found);
+      } else {
+        IOTA.add(bit).compress(VectorMask.fromLong(INTS, word)).intoArray(ones, 1 + found);
+      }
+      found += Integer.bitCount(word);
     }
   }
 
+  /// Stops once the offsets reach `end`, and returns how many gaps it has added.
+  ///
   /// @param start where the gaps' bits start
-  private void addUpGaps(byte[] in, int start, int count, int k) {
+  private int addUpGaps(byte[] in, int start, int count, int k, long end) {
     IntVector fixedBits = IOTA.mul(k - 1);
     IntVector carry = IntVector.zero(INTS);
     for (int i = 0; i < count; i += LANES) {
@@ -99,10 +115,13 @@ public final class VectorDecoder {
       if (LANES > 8) {
         sum = sum.add(IOTA.sub(8).selectFrom(sum).and(FROM_8));
       }
-      sum = sum.add(carry);
-      sum.intoArray(offsets, 1 + i);
-      carry = LAST.selectFrom(sum);
+      sum.add(carry).intoArray(offsets, 1 + i);
+      carry = carry.add(LAST.selectFrom(sum));
+      if (STOP && offsets[i + LANES] >= end) {
+        return Math.min(count, i + LANES);
+      }
     }
+    return count;
   }
 
   private int countBelow(long offset, int gaps) {

@@ -17,13 +17,16 @@ import reach.wire.Radix;
 /// then undone. For one thread.
 final class CachedReader {
   /// A list this short costs about as much to read whole as in part.
-  private static final int SHORT = reach.store.Tried.or("short", 256);
+  private static final int SHORT = 256;
 
-  /// A longer one is kept whole if at least one part in this many is wanted.
-  private static final int MOST_WASTE = reach.store.Tried.or("waste", 2);
+  /// A longer one is kept whole if at least one part in so many is wanted: the most if the cache
+  /// could hold the whole store, and fewer as the store outgrows it.
+  private static final int MOST_WASTE = reach.store.Tried.or("most", 16);
+
+  private static final int LEAST_WASTE = reach.store.Tried.or("least", 2);
 
   /// Or else in pieces, if at most this many are wanted. Longer reads would push the samples out.
-  private static final int MOST_PIECES = reach.store.Tried.or("pieces", 4);
+  private static final int MOST_PIECES = 4;
 
   /// Some of a batch's lists or rows, in ascending order, and their places in it.
   private static final class Selection {
@@ -38,6 +41,7 @@ final class CachedReader {
 
   private final LayeredView layers;
   private final PairCache cache;
+  private final double waste;
 
   /// How many more pairs this reader may keep.
   private long allowance;
@@ -46,6 +50,8 @@ final class CachedReader {
     this.layers = layers;
     this.cache = cache;
     allowance = cache.maxPairsOfAReader();
+    double held = cache.capacity() / (layers.memory().totals().pairs() + 1.0);
+    waste = Math.clamp(MOST_WASTE * held, LEAST_WASTE, MOST_WASTE);
   }
 
   /// @param majors distinct, in any order
@@ -124,8 +130,8 @@ final class CachedReader {
     out.cached = out.size - fromCache <= fromCache;
   }
 
-  private static boolean isReadWhole(int length, MinorRange range) {
-    return length <= SHORT + MOST_WASTE * range.share() * length;
+  private boolean isReadWhole(int length, MinorRange range) {
+    return length <= SHORT + waste * range.share() * length;
   }
 
   /// The lengths of some lists or rows, by place. The parts of an unfinished snapshot leave no

@@ -114,6 +114,10 @@ final class PairCache {
     return order;
   }
 
+  int capacity() {
+    return capacity.getAsInt();
+  }
+
   /// The most pairs that one reader should add, so that several plans' pairs fit together.
   int maxPairsOfAReader() {
     return capacity.getAsInt() / 8;

@@ -1,5 +1,6 @@
 package reach.store.engine.state;
 
+import reach.io.NodeHeap;
 import reach.store.record.BloomFilter;
 import reach.store.record.Records;
 import reach.store.tree.MergePolicy;
@@ -20,7 +21,7 @@ public record Limits(
     long filterRecords,
     long minLogBytes,
     int historyRuns) {
-  public static final int MAX_RUNS = reach.store.Tried.or("runs", 5);
+  public static final int MAX_RUNS = 5;
   public static final int MOST_BATCH_PAIRS = 1 << 18;
 
   private static final int MOST_MEMTABLE_RECORDS = 4_000_000;
@@ -64,9 +65,12 @@ public record Limits(
   }
 
   /// The cached lists take as much of the heap as one to three memtables, and so do the cached
-  /// rows. More cores serve more plans at once. A node with few needs the memory for its page
-  /// cache.
-  public int cachedInts(int cores) {
+  /// rows. A small heap has less to spare.
+  ///
+  /// @param outgrown whether the node needs the memory for its page cache. It then keeps more only
+  ///   if it has the cores to serve many plans at once.
+  public int cachedInts(boolean outgrown) {
+    int cores = outgrown ? NodeHeap.usableCores() : NodeHeap.usableCoresOf(Integer.MAX_VALUE);
     return Math.clamp(cores / 2, 1, 3) * memtableRecords * (CHANGE_BYTES / Integer.BYTES);
   }
 
