@@ -97,4 +97,4 @@ By medians that is 2.2 times the plans, at 0.48 of the p99. The aim of half the 
 
 So `2f784385` and `3836ae34` ran alternately on this seed. They gave 109, 59 (on a busy host) and 109 plans a second, against 105, 89 and 125, so the lower rate is the seed's.
 **But the slowest hundredth solved for 550 to 710 ms before, and 890 to 1,330 after,** and only the later build has `include` and `no-giants` among them. A change between the two made those plans dearer.
-The suspects are [following a crowd at once](tail-of-dear-plans.md), and counting copies once for the dual bound (`57ed22c2`). They have not been timed apart.
+The suspects are [following a crowd at once](tail-of-dear-plans.md), and counting copies once for the dual bound (`57ed22c2`). They were not timed apart, but [a profile showed the second](dearest-plans.md#the-tail-of-solving).
