@@ -31,15 +31,27 @@ In a narrow target the largest are bands of the whole population, and their list
 | The largest are not counted once the ceiling is no higher than the plan | It spares a count that could add nobody. |
 | Where no sign test is possible, the largest are counted with the plan, and only on the arc that should show them behind | It spares a round, and some pairs where the lead is large. |
 
-Together they took `places-500` from 7.4M pairs to 5.0M, `places-5000` from 26M to 20M, and `target-3%` from 8.2M to 7.4M. The mix went from 5.15M to 4.9M, and two answers of 600 changed. They were not measured apart, nor at 2B pairs.
+Together they took `places-500` from 7.4M pairs to 4.8M, `places-5000` from 26M to 21M, and `target-3%` from 8.2M to 7.6M. The mix went from 5.15M to 4.9M, and two answers of 600 changed. They were not measured apart, nor at 2B pairs.
 `list` scans as much as before.
 
 **What lost.**
 
-- **Counting the largest alone in place of a sign test,** wherever it seemed cheaper. It failed to show the lead in five plans, which then took both.
+- **Counting the largest alone in place of a sign test,** wherever it seemed cheaper. It failed to show the lead in several plans, which then took both.
 - **Sending their exact count with the plan's whenever it might be needed.** One plan in `WorkTest` then scanned 3.9M pairs for 2.1M.
 
 **What would gain much more** is a sign test with no hindsight, since most of these plans lead clearly. It would not be true of a list that was made from earlier answers, so it was not built.
+
+## Beside exact greedy
+
+New seeds of all eight shapes, with 20M to 100M pairs, bands and live pairs, were asked 2,862 plain questions. A third were follow-ups of 1 to 20 picks, which included an earlier plan's picks or left out their households.
+The worst had 97.9% of greedy's reach, on `crowd`, and the largest error was 0.57%. Of 237 priced questions with up to 100 picks, the worst had 98.6% of the yardstick's. No floor was above a plan's quality.
+
+Few of those plans are beaten. So 91 targeted questions on the 200M pairs were run with every challenged plan counted as beaten. The worst then had 99.0%.
+
+| those 91 | rounds: mean, most | M pairs | MB | solver, ms | groups, ms |
+|---|---|---|---|---|---|
+| raced | 9.9, 33 | 77 | 7.9 | 785 | 627 |
+| now | 7.1, 19 | 77 | 10.1 | 219 | 829 |
 
 ## Still open
 
