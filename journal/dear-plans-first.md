@@ -34,7 +34,15 @@ One variant's turns differ by a tenth, so only what holds on several seeds count
 | short ticks, and all of a group's plans to one replica | 95; 1,664 | | | |
 | short ticks, and low priorities for compiling and merging | 89; 2,248 | 107; 1,534 | | |
 
-Head starts took 4% to 8% off the p99 on the two seeds with today's planner, and added 4% on an earlier one. Eight places gave 5% to 7% more plans than five, at the same p99. Both are kept, with the ticks as they were.
+Eight places looked like 5% more plans, and I adopted them. Two further runs, with the ticks as they were, showed that to be wrong.
+
+| plans a second; p99, ms | wide, seed 31733, on a busier host | deep, 31847 |
+|---|---|---|
+| as before | 106; 1,325 | 126; 1,036 |
+| **head starts** | 107; 1,246 | 128; 1,007 |
+| those, and eight places | 100; 1,487 | 121; 1,355 |
+
+So only head starts are kept. They took 3% to 8% off the p99 on all four seeds with today's planner, and added 4% on an earlier one. No answer of these runs was compared with greedy.
 The scratch builds are `6b8b60c3` and `fd41bd62`.
 
 ## What lost

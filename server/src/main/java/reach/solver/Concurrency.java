@@ -26,7 +26,7 @@ public final class Concurrency {
     return Math.max(plansAtOnce, Math.min(waiting / WAITING_PER_PLAN, 2 * LEAST));
   }
 
-  /// Gateways on one host divide its cores, and leave a quarter of them to any shard nodes there.
+  /// Gateways on one host divide its cores, and leave half of them to any shard nodes there.
   ///
   /// @param members the cluster's, which need not include `self`
   public static int plansAtOnce(Member self, List<Member> members, int cores) {
@@ -37,6 +37,6 @@ public final class Concurrency {
             .toList();
     long gateways = here.stream().filter(member -> member.has(Role.GATEWAY)).count();
     boolean shared = here.stream().anyMatch(member -> member.has(Role.SHARD));
-    return Math.clamp((shared ? 3 * cores / 4 : cores) / gateways, LEAST, MOST);
+    return Math.clamp((shared ? cores / 2 : cores) / gateways, LEAST, MOST);
   }
 }

@@ -26,7 +26,7 @@ class ConcurrencyTest {
             member("g1", "a", Role.GATEWAY),
             member("g2", "a", Role.GATEWAY),
             member("s", "a", Role.SHARD));
-    assertThat(Concurrency.plansAtOnce(SELF, members, 32)).isEqualTo(8);
+    assertThat(Concurrency.plansAtOnce(SELF, members, 32)).isEqualTo(5);
     assertThat(Concurrency.plansAtOnce(SELF, members, 2)).isEqualTo(4);
   }
 
