@@ -21,6 +21,8 @@ Following the stream takes 8% of such a core. So the work was small, and the sha
 | Leaping again | A copy costs what about 10 to 20 s of steps cost, by those samples. Not built. |
 | **Refusing if most others are level, and holding if not, for at most 30 s** | `CatchUp` has the rules. |
 
+At first a running gateway that fell 5 s behind refused batches too. On starved cores that refused one in a whole cluster, which `RollingUpgradeIT` caught. Now only a starting gateway does.
+
 *Most* others, since the first gateway to recover would otherwise get the work of all. The client now avoids a gateway that gave 503, as it prefers the one with the fewest of its calls, which is the one that refuses.
 A poll that is over 200 snapshots behind is hedged only after 1.5 s.
 

@@ -10,10 +10,11 @@ import reach.base.Deadline;
 ///
 ///     starting ──▶ level ◀──▶ behind
 ///
-/// A gateway that is not level leaves its work to the others, if they are. If they are starting
-/// too, batches wait for its sizes, and for the queries that have waited for those. A group that is
-/// missing holds up every gateway's sizes, so no batch gives way for longer than [#LIMIT]. See
-/// journal/catching-up.md. Thread-safe.
+/// A gateway that is not level leaves its queries to the others, if they are, and while it starts its
+/// large batches too. If they are starting as well, batches wait for its sizes, and for the queries
+/// that have waited for those. A group that is missing holds up every gateway's sizes, so no batch
+/// gives way for longer than [#LIMIT]. None does once the gateway has been ready, since a whole
+/// cluster must not refuse it. See journal/catching-up.md. Thread-safe.
 public final class CatchUp {
   /// With this much lag a gateway is not healthy.
   public static final Duration MAX_LAG = Duration.ofSeconds(3);
@@ -73,7 +74,6 @@ public final class CatchUp {
       state = State.LEVEL;
     } else if (state == State.LEVEL && laggingUpdates >= LAGGING_UPDATES) {
       state = State.BEHIND;
-      limit = Deadline.after(clock, LIMIT);
     }
   }
 
@@ -98,17 +98,17 @@ public final class CatchUp {
 
   /// Whether requests had better go elsewhere, or not come yet.
   public synchronized boolean isUnready() {
-    return leavesWorkToOthers() || (state == State.STARTING && !limit.passed());
+    return leavesWorkToOthers() || batches() != Batches.TAKE;
   }
 
   public synchronized Batches batches() {
     if (limit.passed()) {
       return Batches.TAKE;
     }
-    if (leavesWorkToOthers()) {
+    if (state == State.STARTING && leavesWorkToOthers()) {
       return Batches.REFUSE;
     }
-    return state == State.STARTING || (isLevel() && earlyQueries > 0) ? Batches.HOLD : Batches.TAKE;
+    return state == State.STARTING || earlyQueries > 0 ? Batches.HOLD : Batches.TAKE;
   }
 
   /// Runs a query. If it came during the start, batches wait for its end.

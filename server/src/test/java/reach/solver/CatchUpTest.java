@@ -44,6 +44,7 @@ class CatchUpTest {
         gateway.answer(
             () -> {
               see(Duration.ZERO, BEHIND);
+              assertThat(gateway.isUnready()).isTrue();
               return gateway.batches();
             });
     assertThat(duringEarlyQuery).isEqualTo(HOLD);
@@ -72,16 +73,14 @@ class CatchUpTest {
   }
 
   @Test
-  void aGatewayThatAloneStaysBehindGivesWayButOneThatWasPausedDoesNot() {
+  void aGatewayThatAloneStaysBehindIsUnreadyButRefusesNoBatch() {
     see(Duration.ZERO, LEVEL);
-    nanos += Duration.ofHours(1).toNanos();
     lagBeside(LEVEL, CatchUp.LAGGING_UPDATES - 1);
     assertThat(gateway.isUnready()).isFalse();
     see(Duration.ZERO, LEVEL);
 
     lagBeside(LEVEL, CatchUp.LAGGING_UPDATES);
-    assertThat(gateway.batches()).isEqualTo(REFUSE);
-    nanos += CatchUp.LIMIT.toNanos();
+    assertThat(gateway.leavesWorkToOthers()).isTrue();
     assertThat(gateway.batches()).isEqualTo(TAKE);
     assertThat(gateway.isUnready()).isTrue();
   }
