@@ -38,6 +38,23 @@ Holding the whole log from the request on would have let one forgotten load fill
 - **A build looked like a stalled copy** after `dead_seconds`, and so did the groups that waited for their turn. Only the one in hand counts, and each page is progress.
 - **One lost call held the comparison up for its timeout of ten minutes.** The simulation found that with its fifth seed. A call now gets ten seconds, and as long again as the comparison has taken.
 
+## Waits
+
+A cluster went from 6 nodes and 2 groups to 24 and 8, and back to 2 groups, under the harness's `record` with 4 planners and 3.5 million pairs. Neither run had a wrong answer or a refused plan.
+All 24 JVMs shared four cores of a busy machine. These are the longest waits for a plan, in seconds, from one run each:
+
+| | as first built | with `NewSetWarmer` |
+|---|---:|---:|
+| 6 nodes, at rest | 2.5 | 1.0 |
+| while 18 nodes start | 4.4 | 7.6 |
+| 24 nodes, at rest | 1.1 | 1.6 |
+| regrouping to 8 | 5.8 | 3.1 |
+| just after that | 8.0 | 6.2 |
+| regrouping to 2 | 3.3 | 3.2 |
+
+**So real processes have not been shown to stay within 3 s more.** The simulation does. The likely cause is that 18 cold JVMs begin to answer at once, on cores that they share.
+`NewSetWarmer` repeats some rounds at the new set before it serves. The waits with no regrouping differ as much between the runs, so its gain is not proved.
+
 ## Left out
 
 - A builder that restarts begins its group again. At production's size that can cost hours.

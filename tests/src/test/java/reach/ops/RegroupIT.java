@@ -4,11 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import reach.api.OpenLoad;
+import reach.base.Json;
 import reach.client.ReachClient;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
@@ -38,12 +44,14 @@ class RegroupIT extends WithModel {
       client.cancelRegrouping();
       // Enough groups for hubs and relays.
       client.regroup(66);
-      String load = client.openLoad().load();
+      OpenLoad opened = openUnderOneKey();
+      String load = opened.load();
       client.stage(load, "segment,household\nb,h2\nb,h3\nb,h4\n".getBytes(UTF_8), WAIT, Set.of());
       assertThat(run("status").out()).contains("DELETE /v1/loads/" + forgotten.split("\\.", 2)[0]);
       client.abandon(forgotten);
 
       assertThat(run("regroup", "--groups", 66).succeeded()).contains("has 66 groups");
+      assertThat(openUnderOneKey()).isEqualTo(opened);
       client.commit(load);
     }
     Stream.of("h2", "h3", "h4").forEach(household -> add(new Pair("b", household)));
@@ -71,6 +79,19 @@ class RegroupIT extends WithModel {
     run("restore", "--from", place).succeeded();
     assertMatchesModel();
     assertThat(launch("segments", "boats").succeeded()).contains("a/3");
+  }
+
+  private OpenLoad openUnderOneKey() throws Exception {
+    var request =
+        HttpRequest.newBuilder(folder().blueprint().urls().getFirst().resolve("/v1/loads"))
+            .header("Authorization", "Bearer " + folder().token())
+            .header("Idempotency-Key", "opening")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(Json.write(Map.of("mode", "replace"))));
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      var answer = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+      assertThat(answer.statusCode()).isEqualTo(200);
+      return Json.read(answer.body(), OpenLoad.class);
+    }
   }
 
   private void erase(String household) throws IOException {

@@ -72,7 +72,7 @@ public record LoadRoutes(
         new OpenLoad(
             exchange.caller().signed(ids.idOf(saved.snapshot())),
             saved.snapshot(),
-            ChangeSize.maxPairs(backend.largestGroups())));
+            idempotency.agreed(ChangeSize.maxPairs(backend.largestGroups()))));
   }
 
   public Reply measure(Exchange exchange) {
