@@ -23,22 +23,23 @@ enum Merging {
 
   /// Only a plan's rounds are merged. Other replies may be read by their group's number.
   static Merging of(List<Question> questions) {
-    if (questions.isEmpty() || !questions.stream().skip(1).allMatch(Merging::mayFollow)) {
+    if (questions.isEmpty() || questions.getFirst() instanceof Question.DetailsOf) {
       return NONE;
     }
-    return switch (questions.getFirst()) {
+    List<Question> others = questions.stream().filter(question -> !mayGoAlong(question)).toList();
+    if (others.size() != 1) {
+      return others.isEmpty() ? ROWS : NONE;
+    }
+    return switch (others.getFirst()) {
       case Question.ColumnsOf _ -> COLUMNS;
       case Question.RowsOf _ -> ROWS;
-      case Question other -> isCounted(other) ? ROWS : NONE;
+      default -> NONE;
     };
   }
 
-  private static boolean mayFollow(Question question) {
-    return isCounted(question) || question instanceof Question.DetailsOf;
-  }
-
-  private static boolean isCounted(Question question) {
-    return question instanceof Question.Census
+  private static boolean mayGoAlong(Question question) {
+    return question instanceof Question.DetailsOf
+        || question instanceof Question.Census
         || question instanceof Question.Count
         || question instanceof Question.Lengths
         || question instanceof Question.Shares

@@ -10,8 +10,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.question.Audience;
+import reach.question.Guide;
 import reach.question.Question;
 import reach.question.Reply;
+import reach.question.Segments;
 import reach.question.Tally;
 import reach.sketch.Arc;
 import reach.sketch.Lists;
@@ -77,6 +79,19 @@ class MergingTest {
     assertThat(Stream.<List<Question>>of(List.of(), List.of(details), List.of(census, words)))
         .extracting(Merging::of)
         .containsOnly(Merging.NONE);
+  }
+
+  @Test
+  void oneSketchIsMergedWhereverItStandsAmongTheCounts() {
+    Audience all = Audience.EVERYONE;
+    Question census = new Question.Census(all, Arc.ALL);
+    Question columns = new Question.ColumnsOf(all, new int[] {1}, Arc.ALL, 100);
+    Question rows = new Question.RowsOf(all, Arc.ALL, Guide.EVERY_ROW, new Segments.All(), 9, 100);
+
+    assertThat(Merging.of(List.of(columns, census))).isEqualTo(Merging.COLUMNS);
+    assertThat(Merging.of(List.of(census, columns, census))).isEqualTo(Merging.COLUMNS);
+    assertThat(Merging.of(List.of(census, rows))).isEqualTo(Merging.ROWS);
+    assertThat(Merging.of(List.of(census, rows, columns))).isEqualTo(Merging.NONE);
   }
 
   private static List<Marked> throughTwoHubs(Merging merging, List<Marked> parts) {
