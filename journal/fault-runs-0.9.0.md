@@ -29,6 +29,8 @@ Now the replica falls 12 s behind before its node dies, a copy of the spool is d
 | before `c6da0ad1`, with its faults | seed 7103, `lost_spools` and `lost_witnesses` | 3, shared | Passed. The cluster was whole after 148 and 125 s. |
 | `5f6e9f71` | seed 7103, the old `lost_spools`, all | 10 | **Ended in its second turn, with `PROGRESS` and `SHORT_WAIT` broken.** Other work had left the machine 322 MB of memory, and every process stood still for 24 s, a shell loop among them. The first turn was whole after 38 s. |
 | before `379fe3db`, with its open loads | seed 7104, both faults, all | 3, shared | **`PROGRESS` broken: no spool,** for the tokens' sake. `lost_witnesses` took 216 s. The early end also left two rules of expiry out of the record, which broke `HISTORY`. |
+| `0db44e6a` | seed 7103, `lost_spools`, all, open loads, 8 planners | 4 | Passed. Both turns met a spool, and were whole after 76 and 90 s. |
+| `0db44e6a` | seed 7105, both faults and the two of domains, all, open loads, 8 planners | 6 | **`PROGRESS` broken in its first fault, `lose_slow_domain`:** the batch of 100,000 pairs did not cross 1 Mbit/s in two minutes. The early end broke `HISTORY` too, and left 1,907 answers unjudged. The changes share that link and may fill it, which was not measured. |
 
 On the shared cores a node needed 25 to 40 s to log its first line, and a fault took several times as long as on quiet ones. So starvation alone comes near the 4 minutes. We found no other cause, but cannot show that it was the first failure's.
 
