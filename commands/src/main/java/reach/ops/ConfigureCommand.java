@@ -69,7 +69,7 @@ public final class ConfigureCommand implements Callable<Integer> {
       paramLabel = "N",
       description =
           "How many gateways the list should have, where roles are chosen for you. Default: a"
-              + " quarter of the hosts, from 2 to 24, or a sixteenth if that is more.")
+              + " quarter of the hosts, from 2 to 24, and then an eighth, up to 64.")
   private @Nullable Integer gateways;
 
   @Option(

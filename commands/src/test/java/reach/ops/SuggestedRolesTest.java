@@ -18,8 +18,8 @@ import reach.ops.blueprint.SuggestedRoles;
 
 class SuggestedRolesTest {
   @ParameterizedTest
-  @CsvSource({"98, 10, 24, 59, 17", "297, 22, 24, 246, 61", "996, 66, 62, 863, 200"})
-  void aLargeClusterGetsTwoDozenGatewaysOrASixteenth(
+  @CsvSource({"98, 10, 24, 59, 17", "496, 34, 62, 395, 98", "996, 66, 64, 861, 200"})
+  void aLargeClusterGetsFromTwoDozenTo64Gateways(
       int hosts, int logs, int gateways, int shards, int groups) {
     List<Member> members = suggest(hosts(hosts, 1), false);
 

@@ -26,7 +26,10 @@ public final class SuggestedRoles {
 
   /// With fewer gateways, they are the limit of a large cluster while its spares idle. See
   /// journal/a-test-for-every-size.md.
-  private static final int MOST_NODES_PER_GATEWAY = 16;
+  private static final int MOST_NODES_PER_GATEWAY = 8;
+
+  /// So many one-core gateways answer about 500 plans a second.
+  private static final int MOST_USUAL_GATEWAYS = 64;
 
   /// The most nodes that hold both the log and shards, as each follows the catalog.
   private static final int MOST_SHARED_LOGS = 80;
@@ -70,7 +73,7 @@ public final class SuggestedRoles {
   }
 
   private static int usualGateways(int nodes, boolean dense) {
-    int most = Math.max(AMPLE_GATEWAYS, nodes / MOST_NODES_PER_GATEWAY);
+    int most = Math.clamp(nodes / MOST_NODES_PER_GATEWAY, AMPLE_GATEWAYS, MOST_USUAL_GATEWAYS);
     int gateways = Math.min(most, Math.min(nodes / 4, (nodes - 11) / 2));
     return dense ? Math.ceilDiv(gateways * 3, 5) : gateways;
   }
