@@ -55,6 +55,8 @@ All 24 JVMs shared four cores of a busy machine. These are the longest waits for
 **So real processes have not been shown to stay within 3 s more.** The simulation does. The likely cause is that 18 cold JVMs begin to answer at once, on cores that they share.
 `NewSetWarmer` repeats some rounds at the new set before it serves. The waits with no regrouping differ as much between the runs, so its gain is not proved.
 
+Four idle nodes with 300,000 pairs went from 4 groups to 200 in 90 s, and back in about as long. The plan was the same each time.
+
 ## Left out
 
 - A builder that restarts begins its group again. At production's size that can cost hours.
