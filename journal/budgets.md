@@ -63,7 +63,7 @@ The planner draws the same [sketches](../docs/accuracy.md#the-rule) as any plan.
 1. **Shortlist.** One pass over the pool notes the largest segments of each band of price, apart by the share of the budget that they would cost. The first list has the best scores at the `w` that their sizes forecast,
    and the largest segments for each of many smaller sums. A pool of up to 5,000 segments and 600,000 pairs is read whole, and its plan is proved.
 2. **Search.** Greedy by score runs for a few values of `w`, until its reach is within 0.5% of the ceiling that the runs suggest. Where single picks are much of the budget, it makes the yardstick's runs too, and more.
-3. **If the budget barred nothing,** the answer is the ordinary plan, provided that it fits.
+3. **If the budget barred nothing,** the answer is the ordinary plan, provided that it fits and [its ties do not matter](bugs/loose-budgets-skipped-the-guard.md).
 4. **Widen.** A *rival* is a segment that is large and cheap enough to beat a pick. All rivals are listed if they are few. Otherwise a screen of sampled rows, cut to the rivals, names the likeliest. Screens go on, and grow, until what they may have missed is under 1.2% of the reach.
 5. **Guard against ties,** if every slot is used and tied picks lost 4% to each other. If the rivals' whole columns have up to 3.6M pairs, the yardstick itself runs on them. Otherwise an ordinary plan among the rivals, with its [challenge](../docs/accuracy.md#the-challenge), joins the list.
    If that plan shows a family, up to 16M pairs are read whole: all rivals, or else [the likeliest](bugs/priced-ties-among-too-many-rivals.md).

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.Billing;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -289,6 +290,44 @@ class BudgetTest {
         lab.score(within(1.033 * cost, Billing.HIGHEST, ask)).expectThePromise(k + " slots");
       }
     }
+  }
+
+  @Test
+  void planFindsAFamilyThatStartsCheaplyThoughItsBudgetBarsNothing() throws IOException {
+    expectTheFamilyOfOneCheapPart(/* size= */ 1_000, /* likes= */ 1_000, PricedLab::score);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the yardstick's own runs on all the rivals would find it",
+      withExceptions = AssertionError.class)
+  void planFindsAFamilyThatStartsCheaplyAmongRivalsTooDearToRead() throws IOException {
+    expectTheFamilyOfOneCheapPart(
+        /* size= */ 200,
+        /* likes= */ 1_000,
+        (lab, request) -> lab.score(request, 1, Ask.SMALL_BUDGETS));
+  }
+
+  /// The look-alikes lead by one household, so only a greedy that weighs prices starts on the
+  /// parts.
+  private void expectTheFamilyOfOneCheapPart(
+      int size, int likes, BiFunction<PricedLab, PlanRequest, PricedLab.Score> scoring)
+      throws IOException {
+    var random = new SplittableRandom(1);
+    int[] homes = data.fresh(16 * size);
+    int[] others = data.fresh(size);
+    for (int i = 0; i < 16; i++) {
+      data.add(
+          "m/part/%d@%d".formatted(i, i == 0 ? 500 : 1_000),
+          Arrays.copyOfRange(homes, i * size, (i + 1) * size));
+    }
+    for (int i = 0; i < likes; i++) {
+      int[] like = random.ints(0, homes.length).distinct().limit(size + 1).toArray();
+      data.add("m/like/%d@1000".formatted(i), like, SetSystem.some(others, size / 10, random));
+    }
+    data.add("homes", homes);
+    PlanRequest request = within(1e6, Billing.HIGHEST, plan(14).from("m/").allOf("homes"));
+    inLab(lab -> scoring.apply(lab, request).expectThePromise("the plan"));
   }
 
   private static BiFunction<PricedLab, PlanRequest, PricedLab.Score> holding(

@@ -176,11 +176,15 @@ final class BudgetPlanner {
       PricedPlan made =
           PricedPlan.billed(context, counter, ordinary(problem.pool(), draft), /* exact= */ false);
       plain = Optional.of(made).filter(plan -> plan.bill().high() <= tariff.budget());
-      if (plain.isPresent() && (double) made.bill().reach() >= (1 - BEHIND) * draft.reach()) {
+      boolean level =
+          plain.isPresent() && (double) made.bill().reach() >= (1 - BEHIND) * draft.reach();
+      if (!(level && guarded) && made.bill().high() / NEARLY_FITS < tariff.budget()) {
+        draft = with(made.outcome(), draft);
+      }
+      // Each of the yardstick's worths breaks ties in its own way, whatever the budget.
+      if (level && (guarded || !isContested(draft))) {
         return new PricedPlan(made.outcome(), made.bill(), tariff, isSmallPool(context));
       }
-      draft =
-          made.bill().high() / NEARLY_FITS < tariff.budget() ? with(made.outcome(), draft) : draft;
     }
     if (!isSmallPool(context)
         && tariff.billing() == Billing.LOWEST
