@@ -7,10 +7,10 @@ import java.util.BitSet;
 import reach.store.SnapshotReader;
 
 /// Rough nanoseconds for reading lists and rows, for choosing between them. The figures are from
-/// journal/reads-on-two-processors.md.
+/// journal/live-reads.md.
 final class Costs {
   /// For looking up one list.
-  static final double LIST = 2_500;
+  static final double LIST = 800;
 
   static final double PAIR = 8;
 
@@ -20,12 +20,12 @@ final class Costs {
   /// About how many of a plan's rounds use a target's lists or rows, once they are cached.
   static final double ROUNDS = 3;
 
-  private static final double ROW = 2_500;
+  private static final double ROW = 1_200;
 
   /// For a list or row that is cached.
-  private static final double CACHED_LOOK_UP = 300;
+  private static final double CACHED_LOOK_UP = 200;
 
-  private static final double CACHED_PAIR = 2;
+  private static final double CACHED_PAIR = 3;
 
   /// Many lists or rows are judged by about this many of them.
   private static final int SAMPLED = 64;
