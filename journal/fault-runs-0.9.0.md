@@ -31,6 +31,7 @@ Now the replica falls 12 s behind before its node dies, a copy of the spool is d
 | before `379fe3db`, with its open loads | seed 7104, both faults, all | 3, shared | **`PROGRESS` broken: no spool,** for the tokens' sake. `lost_witnesses` took 216 s. The early end also left two rules of expiry out of the record, which broke `HISTORY`. |
 | `0db44e6a` | seed 7103, `lost_spools`, all, open loads, 8 planners | 4 | Passed. Both turns met a spool, and were whole after 76 and 90 s. |
 | `0db44e6a` | seed 7105, both faults and the two of domains, all, open loads, 8 planners | 6 | **`PROGRESS` broken in its first fault, `lose_slow_domain`:** the batch of 100,000 pairs did not cross 1 Mbit/s in two minutes. The early end broke `HISTORY` too, and left 1,907 answers unjudged. The changes share that link and may fill it, which was not measured. |
+| `0db44e6a` | seed 7105, `lose_slow_domain` alone, 8 planners, as a control | 10 | Passed, but narrowly: two batches timed out after 30 s, and the fault took 117 s. |
 
 On the shared cores a node needed 25 to 40 s to log its first line, and a fault took several times as long as on quiet ones. So starvation alone comes near the 4 minutes. We found no other cause, but cannot show that it was the first failure's.
 
