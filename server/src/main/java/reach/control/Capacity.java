@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
@@ -35,6 +36,9 @@ final class Capacity {
   private static final class Load {
     long held;
 
+    /// The part of that in groups that are being built.
+    long building;
+
     /// The most that unapplied blocks can bring to groups with an open replica.
     long coming;
 
@@ -49,6 +53,7 @@ final class Capacity {
   private Map<String, Long> limits = Map.of();
   private long smallestLimit = UNHEARD_LIMIT;
   private boolean anyFull;
+  private boolean filledByRegrouping;
   private long origin;
   private long inheritedLargest;
   private @Nullable Long replicaBytes;
@@ -106,12 +111,26 @@ final class Capacity {
       for (String node : observation.layout().placement(group).keepers()) {
         Load load = loads.computeIfAbsent(node, _ -> new Load());
         load.held += counted.households();
+        load.building += observation.isBeingBuilt(group) ? counted.households() : 0;
         load.coming += counted.isOpen() ? unapplied : 0;
         load.stranded += counted.isOpen() ? 0 : unapplied;
         load.guessed += counted.isKnown() ? 0 : largest - counted.households();
       }
     }
+    filledByRegrouping =
+        fillsANode(loads, load -> load.held)
+            && !fillsANode(loads, load -> load.held - load.building);
     return verdict(loads, observation);
+  }
+
+  private boolean fillsANode(Map<String, Load> loads, ToLongFunction<Load> households) {
+    return loads.entrySet().stream()
+        .anyMatch(node -> households.applyAsLong(node.getValue()) >= limitOf(node.getKey()));
+  }
+
+  /// Whether adds are refused only because of the groups that are being built.
+  boolean isFilledByRegrouping() {
+    return filledByRegrouping;
   }
 
   private Verdict verdict(SortedMap<String, Load> loads, Observation observation) {
@@ -133,6 +152,9 @@ final class Capacity {
       }
     }
     anyFull = full != null;
+    if (anyFull && observation.layout().sets().served().size() > 1) {
+      full += " A shorter pin period drops the groups from before the regrouping sooner.";
+    }
     full = anyFull ? full : FullDisks.obstacle(observation).orElse(null);
     List<String> warnings = new ArrayList<>();
     if (full != null) {
@@ -178,10 +200,19 @@ final class Capacity {
   /// only if it ends no fuller than the giver is.
   boolean hasRoomToSpare(
       String node, int group, Collection<Integer> kept, String giver, Collection<Integer> givers) {
-    double share = (double) (of(group).households() + householdsOf(kept)) / (double) limitOf(node);
+    double share = shareWith(node, group, kept);
     double giversShare = (double) householdsOf(givers) / (double) limitOf(giver);
     return fits(node, group, kept)
-        && (share < WARNING_PERCENT / 100.0 || (share < 1 && share <= giversShare));
+        && (!wouldBeFilling(node, group, kept) || (share < 1 && share <= giversShare));
+  }
+
+  /// Whether a group would bring a node to the warning.
+  boolean wouldBeFilling(String node, int group, Collection<Integer> kept) {
+    return shareWith(node, group, kept) >= WARNING_PERCENT / 100.0;
+  }
+
+  private double shareWith(String node, int group, Collection<Integer> kept) {
+    return (double) (of(group).households() + householdsOf(kept)) / (double) limitOf(node);
   }
 
   /// How many groups like one a node can take beside those that it keeps, without filling.

@@ -293,7 +293,8 @@ final class GroupMoves {
   }
 
   /// Among the nodes with room, prefers one that is not on probation, then another failure domain,
-  /// then a light load, then a triple that is already in use.
+  /// then for a new group one that it leaves room to grow, then a light load, then a triple that is
+  /// already in use.
   private Optional<Member> bestTarget(
       int group, @Nullable String outgoing, Predicate<String> fits) {
     List<String> holders = layout.placement(group).holders();
@@ -312,6 +313,10 @@ final class GroupMoves {
         .min(
             Comparator.comparing(this::isOnProbation)
                 .thenComparing(node -> layout.sharesDomain(node, staying))
+                .thenComparing(
+                    node ->
+                        observation.isBeingBuilt(group)
+                            && capacity.wouldBeFilling(node.name(), group, inHeapOf(node.name())))
                 .thenComparingInt(node -> loadOf(node.name(), group))
                 .thenComparingInt(node -> keptBy(node.name()).size())
                 .thenComparing(node -> !partners.contains(node.name())));

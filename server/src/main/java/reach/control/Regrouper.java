@@ -60,7 +60,7 @@ final class Regrouper {
     } else {
       verdict = build(regrouping, regrouping.base().snapshot(), observation, settled);
     }
-    Optional<Command> other = giveUp(observation).or(() -> drop(observation));
+    Optional<Command> other = giveUp(observation, capacity).or(() -> drop(observation));
     return new Verdict(verdict.status, other.orElse(verdict.next));
   }
 
@@ -165,7 +165,7 @@ final class Regrouper {
                     observation.copy(node, group).filter(c -> c.applied() >= served).isPresent());
   }
 
-  private static Optional<Command> giveUp(Observation observation) {
+  static Optional<Command> giveUp(Observation observation, Capacity capacity) {
     Regrouping regrouping = observation.layout().sets().regrouping();
     if (regrouping == null) {
       return Optional.empty();
@@ -174,6 +174,10 @@ final class Regrouper {
     long neededAfter = Truncation.coveredThrough(observation, regrouping.target().first());
     if (observation.lostThrough() > neededAfter) {
       return Optional.of(new Command.CancelRegrouping(serial, "the log lost a block"));
+    }
+    if (capacity.isFilledByRegrouping()) {
+      return Optional.of(
+          new Command.CancelRegrouping(serial, "a shard node's heap had no room for both sets"));
     }
     List<LogNode.Report> logs =
         observation.layout().ring(Role.LOG).stream()

@@ -10,20 +10,25 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import reach.cluster.GroupSet;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.manifest.BlockPage;
 import reach.manifest.Bulletin;
 import reach.manifest.Command;
 import reach.manifest.Configs;
+import reach.manifest.GroupSets;
 import reach.manifest.Layout;
 import reach.manifest.Placement;
 import reach.manifest.Progress;
+import reach.manifest.Regrouping;
 import reach.manifest.Restore;
+import reach.manifest.Slot;
 import reach.manifest.View;
 import reach.manifest.machine.ManifestMachine;
 import reach.shard.HeldHouseholds;
 import reach.shard.ShardReport;
+import reach.sketch.Sharding;
 
 /// At first, group 0 is on n0, n1 and n2, and group 1 on n1, n2 and n3.
 class CapacityTest {
@@ -46,6 +51,11 @@ class CapacityTest {
   private List<String> draining = List.of();
   private final List<Block> unapplied = new ArrayList<>();
   private @Nullable Restore restore;
+
+  /// Those of a second set, which is being built unless it has been switched to.
+  private List<Placement> newGroups = List.of();
+
+  private boolean switched;
 
   @Test
   void aWarningComesBeforeTheRefusalWhichALargerHeapEnds() {
@@ -395,6 +405,60 @@ class CapacityTest {
     assertThat(capacity.room().replicaBytes()).isEqualTo(6_000 / placements.size());
   }
 
+  @Test
+  void aRegroupingGivesUpIfItAloneStopsTheAdds() {
+    placements = List.of(Placement.settled(FIRST), Placement.settled(FIRST));
+    newGroups = List.of(Placement.settled(List.of("n0")));
+    allAnswer(LIMIT, 399);
+    assertThat(verdict().full()).isNull();
+    assertThat(Regrouper.giveUp(observation(), capacity)).isEmpty();
+
+    allAnswer(LIMIT, 400);
+    assertThat(verdict().full()).contains("n0");
+    assertThat(Regrouper.giveUp(observation(), capacity))
+        .contains(new Command.CancelRegrouping(1, "a shard node's heap had no room for both sets"));
+
+    allAnswer(LIMIT, 800);
+    verdict();
+    assertThat(Regrouper.giveUp(observation(), capacity)).as("it is the remedy").isEmpty();
+  }
+
+  @Test
+  void newGroupsPassOverNodesThatTheyWouldNearlyFill() {
+    placements = List.of(Placement.settled(FIRST), Placement.settled(FIRST));
+    newGroups = List.of(Placement.NOWHERE, Placement.NOWHERE);
+    allAnswer(LIMIT, 500);
+    verdict();
+    assertThat(GroupMoves.plan(observation(), Set.of(), LagDetector.Verdict.NONE, capacity))
+        .extracting(move -> move.placement().holders())
+        .containsExactly(List.of("n3"), List.of("n3"));
+  }
+
+  @Test
+  void aRefusalNamesTheGroupsThatOnlyPinsKeep() {
+    allAnswer(LIMIT, 800);
+    assertThat(verdict().full()).doesNotContain("pin period");
+    newGroups = List.of(Placement.settled(FIRST));
+    switched = true;
+    assertThat(verdict().full()).contains("pin period");
+  }
+
+  private Layout withNewGroups(Layout layout) {
+    if (newGroups.isEmpty()) {
+      return layout;
+    }
+    GroupSet old = layout.sets().serving();
+    var next = new GroupSet(1, new Sharding(old.sharding().shards(), newGroups.size()), 1, APPLIED);
+    var sets =
+        switched
+            ? new GroupSets(List.of(old, next), null, 1, null)
+            : new GroupSets(
+                List.of(old), new Regrouping(next, new Slot(APPLIED, 0), APPLIED), 1, null);
+    var all = new ArrayList<>(placements);
+    all.addAll(newGroups);
+    return layout.with(layout.view().withSets(sets, all));
+  }
+
   private int movesToANewNode(long limit) {
     answer("n3", limit, 0);
     capacity.update(observation());
@@ -449,7 +513,7 @@ class CapacityTest {
     var state =
         new ManifestMachine.State(
             new Progress(newest, 0, APPLIED, 0, BOOT),
-            layout,
+            withNewGroups(layout),
             Map.of("n0", BOOT, "n1", BOOT, "n2", BOOT, "n3", BOOT),
             new BlockPage(APPLIED, newest, List.copyOf(unapplied)),
             Map.copyOf(limits));
