@@ -531,3 +531,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Beaten plans among short rows waited 20 to 34 s](bugs/short-rows-are-raced-dearly.md)
 - [Changes of tokens held up spools](bugs/tokens-hold-up-spools.md)
 - [A change on its way during the upgrade was mislabelled in the history](bugs/upgrade-mislabels-a-change.md)
+- [Hubs left most sketches unmerged](bugs/hubs-left-most-sketches-unmerged.md)
+- [A budget that barred nothing skipped the guard against ties](bugs/loose-budgets-skipped-the-guard.md)
+- [A regrouping filled a heap, and stopped ingest](bugs/regrouping-fills-a-heap.md)
+- [Two of three voters can miss a node that was added](bugs/two-voters-miss-an-added-node.md)
