@@ -170,3 +170,100 @@ The benchmark's answers of this run got only the checks that are made as they ar
 ## The second run's answers
 
 Afterwards 60 answers of each mix were compared with exact greedy on the 2B pairs. The worst had 98.8% of its reach, the largest error was 0.62%, and no promise was broken.
+
+## The run on 500 machines
+
+**1,000 machines were not to be had, so this is the largest cluster that was.** It ran `f440bef1` once, on a new seed: 5 voters, 34 log nodes, 62 gateways, 294 replicas in 98 groups, 100 spares and five drivers.
+The data, the rates and the gateways were those meant for 1,000. A replica had twice the data, and a round half the groups. Questions 7 to 10 are therefore answered only for 500.
+
+| phase | median, s | p99 | longest | plans a second | acknowledgements: median, p99 |
+|---|---|---|---|---|---|
+| the first 62 s after the load | 0.37 | 3.9 | 7.0 | 136 | 0.6, 1.2 |
+| the next 39 s | 0.30 | 1.35 | 3.3 | 214 | 0.5, 1.1 |
+| every target new | 0.34 | 1.33 | 2.5 | 197 | 0.5, 1.1 |
+| 800 planners | 1.44 | 3.7 | 8.9 | 513 | 0.8, 1.5 |
+| 80 again, in the fifth minute | 0.26 | 1.22 | 3.4 | 252 | 0.5, 1.0 |
+| then through only 24 gateways | 0.41 | 1.95 | 5.4 | 157 | 0.9, 1.7 |
+| nine single faults | 0.28 to 0.36 | 1.2 to 1.7 | 3.6 | 192 to 233 | 0.7 to 1.2, 1.2 to 3.1 |
+| a power cut of every node | 0.56 | **58** | **62** | 44 | 31, 72 |
+
+No plan of 146,037 was refused or left unanswered, and no batch was given up. Batches were refused 4 times when a gateway lost power, and 262 times after the cut of all.
+**Two goals are missed:** a p99 of 1 s, and every plan within 30 s of the power cut. 800 planners meet their 5 s.
+
+The harness kept every promise over 12,984 calls, and judged all of its answers. Its first check, which lacks the log of faults, flagged one call that was sent as the power was being cut.
+300 answers of each mix were compared with exact greedy, 73 of them from the phase with faults. The worst had 98.6% of its reach, or 98.3% with new targets. The worst error was 0.67%, and no promise was broken.
+
+### Where the time went
+
+| step | half of the machines | 90% | the last | the limit |
+|---|---|---|---|---|
+| The load is applied, s | 128 | 128 | 138 | 37 |
+| The load is in the sizes, s | 132 | 133 | 133 | |
+| A round's hubs have answered, mean ms | 17 | 26 | 33 | 5 |
+| The same, with 800 planners | 34 | 55 | 76 | 5 |
+| A hub's groups have answered | 4.8 | 6.9 | 10 | 2.7 |
+| After the power cut was ordered, s: a node is started | 21 | 23 | 25 | |
+| a voter is ready | 43 | 43 | 43 | |
+| a replica | 53 | 57 | 64 | |
+| a gateway | 66 | 68 | 71 | |
+
+| ms, in the fifth minute | whole | queue | snapshot | sizes | rounds | solving | the limit |
+|---|---|---|---|---|---|---|---|
+| the mean plan | 302 | 0 | 38 | 48 | 111 | 104 | 156 |
+| the slowest hundredth | 1,536 | 1 | 45 | 56 | 398 | 1,036 | |
+| the mean with 800 planners | 1,537 | 775 | 57 | 226 | 247 | 232 | 1,100 |
+
+The limits keep today's work, and drop only waiting and uneven load.
+
+- **The load** kept 143 cores busy for 128 s, which is 37 s of 495. With these roles the gateways would need 64 s.
+- **A round** needs two round trips of 2 ms, and one call's 0.7 core-ms.
+- **A plan:** saturated gateways answered 513 a second, at which 80 planners would wait 156 ms. With 800, gateways, replicas and spares were 72% busy together, so an even spread over them would give 1.1 s.
+
+| percent of the time | computing | compiling, collecting | sending | on disk | held back | waiting | for |
+|---|---|---|---|---|---|---|---|
+| load: gateways | 18 | 12 | 19 | 0 | 5 | 45 | the four senders, and the log |
+| load: log nodes | 10 | 2 | 33 | 0 | 6 | 48 | blocks |
+| load: replicas | 11 | 10 | 6 | 0 | 2 | 70 | blocks |
+| plans: gateways | 29 | 3 | 26 | 0 | 5 | 37 | rounds, sizes and the snapshot |
+| plans: replicas | 24 | 3 | 17 | 0 | 2 | 54 | calls |
+| plans: spares | 6 | 1 | 34 | 0 | 3 | 56 | calls to pass on |
+| plans: log nodes | 9 | 0 | 22 | 0 | 2 | 67 | blocks |
+| plans: voters | 16 | 0 | 21 | 1 | 1 | 61 | commits; the busiest was at 78% |
+| 800 planners: gateways | 48 | 7 | 29 | 0 | 12 | 4 | |
+| 800 planners: replicas | 38 | 5 | 22 | 0 | 3 | 31 | calls |
+
+The shares are measured. What a role waited for is inferred from the stages of its calls.
+
+**Why the last were last.**
+
+- **Plans: more work on one core.** The slowest hundredth had seven rounds against three, and solved ten times as long, on a gateway that was 63% busy. No class had over a quarter of them. The slowest third of the gateways took 1.6 s for theirs, and the quickest 1.2.
+- **Rounds: no group stood out.** The worst caused 5% of the tail, against 72% on 100 machines. A call queued for under a millisecond.
+- **The first 20 s after the load: waiting for others.** The sizes took 5 s to catch up with the load, and the slowest plans waited 4 s for them. From then on the p99 of each ten seconds fell from 1.9 s to 1.3, as the gateways' compilers went from 19% of a core to 6%.
+- **The last replica of the load** was 37% busy on a machine of the usual speed. I did not find out why it ended 10 s after the others.
+- **After the power cut: slower machines.** The last replica and gateway were on machines about 1.5 times slower than the median. Plans stopped 9 s after the cut was ordered and resumed at 62 s. No node ran for about 12 s of that, and the voters then needed 20 s.
+  Ingest then ran at up to 7M changes a second, and had caught up by 110 s.
+
+**So the bottleneck has moved from the replicas to the gateways' solving.** That is what stands in the way of 1 s: the slowest hundredth solve for 1.0 s, and all else takes them 0.5. More replicas cannot help, and 1,000 machines would add only replicas and spares.
+
+### Gateways
+
+With 62 gateways the same cluster answered 1.6 times the plans of 24, which were 91% busy. That is one pair of phases in a row, and the other 38 still followed the changes.
+I had expected a p99 of 2 s, which the 24 gave. The 62 were not timed cold against the 24.
+`configure` now gives an eighth of the hosts, from 24 to 64. Sizes other than 100 and 500 are not measured.
+
+### Rehearsals
+
+| cluster | what it showed |
+|---|---|
+| All 995 members on six 8-core machines, one JVM on each | It founded, and then failed: a process could open 20,000 files, and a node has about 185 connections. |
+| The same, with three JVMs on each; twice | It founded in under a minute, loaded and planned. After a power cut it served again while a log node and a replica stayed away, though one starved machine's nodes took over three minutes. |
+| 16 machines | Every step worked. **After the power cut, ingest collapsed:** two cold gateways had 64 waiting batches each, saved about ten in 75 s, and eight were given up. `6ec29fc8` addresses that, and came after the run on 500. |
+| 48 machines, with deputies | After the power cut plans waited 46 s, and batches 61 s. None was given up. |
+
+### The check against exact greedy
+
+It took 9 minutes of 8 cores for 120 answers. Counting a segment's live pairs now has no branch, and covering it takes one pass instead of two. On 200M loaded and 170M live pairs, the same 30 answers took 36 core-s instead of 54, with the same verdicts. The two changes were not timed apart.
+The live rows are transposed in ranges, on all cores. On the 500 machines' 2B loaded and 1.6B live pairs, it took 15 core-minutes to build and 15 core-s an answer, and the heap reached 42 GB.
+
+The false alarm with 200 groups is gone. An exact answer that fails on both extremes is now judged on sets of batches in doubt that give its picks just the reach that it claims, and must pass whole on one of them.
+The search adds one batch at a time, so it can miss a set of several. That can raise a false alarm, but excuses nothing.
