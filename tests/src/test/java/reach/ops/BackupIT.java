@@ -2,7 +2,6 @@ package reach.ops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import reach.archive.S3Server;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
+import reach.runtime.LiveFiles;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -103,7 +103,7 @@ class BackupIT extends WithModel {
   }
 
   private List<Path> foldersNamed(String prefix) throws Exception {
-    try (Stream<Path> paths = Files.walk(dir())) {
+    try (Stream<Path> paths = LiveFiles.walk(dir())) {
       return paths.filter(path -> path.getFileName().toString().startsWith(prefix)).toList();
     }
   }

@@ -25,6 +25,7 @@ import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
+import reach.runtime.LiveFiles;
 import tools.jackson.databind.JsonNode;
 
 /// What a place must never do: take a backup that is not in it, or undo what its backups hold.
@@ -319,7 +320,7 @@ class BackupPlaceIT extends WithCluster {
   }
 
   private boolean hasLinks() throws Exception {
-    try (Stream<Path> paths = Files.walk(data(0))) {
+    try (Stream<Path> paths = LiveFiles.walk(data(0))) {
       return paths.anyMatch(path -> path.getFileName().toString().startsWith("pin-"));
     }
   }
@@ -369,7 +370,7 @@ class BackupPlaceIT extends WithCluster {
   }
 
   private static Path chunk(Path place, String sha256) throws Exception {
-    try (Stream<Path> files = Files.walk(place)) {
+    try (Stream<Path> files = LiveFiles.walk(place)) {
       return files
           .filter(file -> file.getFileName().toString().startsWith(sha256))
           .findFirst()

@@ -30,6 +30,7 @@ import reach.faults.TestPorts;
 import reach.node.FolderLock;
 import reach.ops.deploy.ClusterFolder;
 import reach.ops.deploy.NodeProcesses;
+import reach.runtime.LiveFiles;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -210,7 +211,7 @@ class ClusterIT extends WithCluster {
   private static void checkFindsDamage(Path node) throws IOException {
     assertThat(Outcome.of("check", node).succeeded()).contains("log: ok", "Found no damage");
     Path largest;
-    try (Stream<Path> files = Files.walk(node.resolve("data"))) {
+    try (Stream<Path> files = LiveFiles.walk(node.resolve("data"))) {
       largest =
           files
               .filter(Files::isRegularFile)

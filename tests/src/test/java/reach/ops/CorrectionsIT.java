@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import reach.api.When;
 import reach.base.Refusal;
 import reach.client.ReachClient;
+import reach.runtime.LiveFiles;
 
 /// Removing, replacing, deleting and erasing through the commands, held to plain sets.
 class CorrectionsIT extends WithModel {
@@ -126,7 +127,7 @@ class CorrectionsIT extends WithModel {
   }
 
   private long bytesUnder(String folder) throws IOException {
-    try (Stream<Path> found = Files.walk(data(0).resolve(folder))) {
+    try (Stream<Path> found = LiveFiles.walk(data(0).resolve(folder))) {
       return found.filter(Files::isRegularFile).mapToLong(file -> file.toFile().length()).sum();
     }
   }

@@ -30,6 +30,7 @@ import reach.api.When;
 import reach.client.ReachClient;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
+import reach.runtime.LiveFiles;
 
 /// Names and prices on a real cluster, through the commands and the clients.
 class DetailsIT extends WithCluster {
@@ -214,7 +215,7 @@ class DetailsIT extends WithCluster {
 
   /// Overwrites some pages of each large file, in another place on each node.
   private void damageDetails(int node) throws IOException {
-    try (Stream<Path> files = Files.walk(data(node))) {
+    try (Stream<Path> files = LiveFiles.walk(data(node))) {
       List<Path> large =
           files
               .filter(

@@ -22,6 +22,7 @@ import reach.client.ReachClient;
 import reach.cluster.Role;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
+import reach.runtime.LiveFiles;
 
 /// A restore keeps out every erasure that was confirmed as saved for it.
 class ErasureAfterBackupIT extends WithCluster {
@@ -224,7 +225,7 @@ class ErasureAfterBackupIT extends WithCluster {
   }
 
   private static boolean hasFile(Path folder, String prefix) throws Exception {
-    try (Stream<Path> paths = Files.walk(folder)) {
+    try (Stream<Path> paths = LiveFiles.walk(folder)) {
       return paths.anyMatch(path -> path.getFileName().toString().startsWith(prefix));
     }
   }

@@ -29,6 +29,7 @@ import reach.ops.blueprint.Blueprint;
 import reach.ops.deploy.ClusterFolder;
 import reach.ops.deploy.LocalCluster;
 import reach.ops.deploy.NodeProcesses;
+import reach.runtime.LiveFiles;
 import reach.runtime.SystemDisk;
 
 /// A local cluster whose nodes and disks a test handles one by one.
@@ -171,7 +172,7 @@ abstract class WithCluster {
   }
 
   List<Path> replicas(int node) throws IOException {
-    try (Stream<Path> files = Files.walk(data(node).resolve("shards"))) {
+    try (Stream<Path> files = LiveFiles.walk(data(node).resolve("shards"))) {
       // A small store has all its pairs in its change log.
       List<Path> logs =
           files.filter(file -> file.toString().endsWith(".changes")).sorted().toList();

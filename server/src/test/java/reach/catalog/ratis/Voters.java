@@ -42,6 +42,7 @@ import reach.rpc.LocalNetwork;
 import reach.rpc.Transport;
 import reach.runtime.Deputies;
 import reach.runtime.Hedgers;
+import reach.runtime.LiveFiles;
 import reach.sketch.Sharding;
 
 /// Real Ratis servers on loopback, a client, and a record of all that they acknowledged.
@@ -357,7 +358,7 @@ final class Voters implements AutoCloseable {
   }
 
   List<Path> files(int voter, String prefix) throws IOException {
-    try (Stream<Path> paths = Files.walk(dir(voter))) {
+    try (Stream<Path> paths = LiveFiles.walk(dir(voter))) {
       return paths.filter(p -> p.getFileName().toString().startsWith(prefix)).sorted().toList();
     }
   }
