@@ -98,3 +98,44 @@ By medians that is 2.2 times the plans, at 0.48 of the p99. The aim of half the 
 So `2f784385` and `3836ae34` ran alternately on this seed. They gave 109, 59 (on a busy host) and 109 plans a second, against 105, 89 and 125, so the lower rate is the seed's.
 **But the slowest hundredth solved for 550 to 710 ms before, and 890 to 1,330 after,** and only the later build has `include` and `no-giants` among them. A change between the two made those plans dearer.
 The suspects are [following a crowd at once](tail-of-dear-plans.md), and counting copies once for the dual bound (`57ed22c2`). They were not timed apart, but [a profile showed the second](dearest-plans.md#the-tail-of-solving).
+
+## With a shorter tail, and the planner as it is frozen
+
+The command is the first one above, with the seed 31559. No run had a refusal or a broken promise, and none was repeated. **Only the third pair had a quiet host.**
+
+| 200M wide pairs | 0.8.0 | `51b4c8aa` |
+|---|---|---|
+| core-seconds that the host held back | 500, 515, 1 | 900, 183, 1 |
+| p99 wait, s | 3.97, 3.50, 3.12 | **4.10,** 1.06, 0.97 |
+| median wait, s | 2.25, 1.89, 1.75 | 2.07, 0.64, 0.58 |
+| longest wait, s | 5.0, 4.1, 4.1 | 4.6, 1.3, 1.3 |
+| plans a second | 35, 42, 44 | **39,** 125, 136 |
+| core-ms a plan, less ingest | 369, 369, 390 | 260, 141, 134 |
+| rounds at the p99 | 15, 14, 14 | 7, 6, 6 |
+| cores of ingest alone | 9.6, 8.3, 8.0 | 9.0, 6.7, 6.6 |
+| worst quality, of 596 to 1,035 answers a run | 98.7%, 98.7%, 98.2% | 98.2%, 98.2%, 98.5% |
+
+By medians, and in the quiet pair, that is 3.0 times the plans at 0.3 of the p99. The first new run was no better than 0.8.0's. Its plans waited 711 ms for the sizes, and five cores were neither ours nor idle. So the host is the likely cause, but that is not shown.
+
+| ms, in the last run | queue | snapshot | sizes | shards | solving | rest | all |
+|---|---|---|---|---|---|---|---|
+| mean plan | 318 | 10 | 141 | 52 | 57 | 12 | 590 |
+| slowest hundredth | 529 | 12 | 153 | 125 | 240 | 10 | 1,069 |
+
+| cores | solver | shards' queries | applying and merging | network and calls | compilers and collectors | other | load generator | idle |
+|---|---|---|---|---|---|---|---|---|
+| of 32 | 6.8 | 6.8 | 3.5 | 3.7 | 2.1 | 1.9 | 1.5 | 5.4 |
+
+**What stands in the way of 0.5 s is now the mean plan's CPU.** The p99 is under twice the mean wait, which is 80 over the plans a second. With no idle core, today's work would give about 175 a second, and the goal needs 270.
+
+The crowd's data ran with the seed 31477 and a warm-up of 30 s. The newer benchmark drove both clusters, and no answer was compared with greedy.
+
+| 200M pairs of `crowd` | 0.8.0 | `0aa5e9e3` |
+|---|---|---|
+| core-seconds that the host held back | 162, 10, 1 | 28, 0, 0 |
+| p99 wait, s | 11.1, 8.1, 7.6 | 6.1, 3.8, 4.9 |
+| median wait, s | 3.5, 2.5, 2.3 | 1.9, 1.7, 1.6 |
+| plans a second | 20, 28, 31 | 37, 47, 44 |
+| rounds at the p99 | 22, 21, 21 | 22, 22, 22 |
+
+That is 1.5 times the plans. The goals of twice the plans and 12 rounds are missed, and the slowest hundredth still solve for about 2 s.
