@@ -1,6 +1,5 @@
 package reach.manifest;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
@@ -33,16 +32,5 @@ public record Envelope(
 
   public Envelope serving(ChangeRequest asked, long copy) {
     return new Envelope(viewVersion, command, rules, asked, copy);
-  }
-
-  /// Whether release 0.6.0 or a later one sent it.
-  public boolean strict() {
-    return rules != null;
-  }
-
-  /// Whether release 0.7.0 or a later one sent it.
-  @JsonIgnore
-  public boolean isSince070() {
-    return rules != null && rules >= 3;
   }
 }

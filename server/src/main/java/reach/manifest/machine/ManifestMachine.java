@@ -3,6 +3,10 @@ package reach.manifest.machine;
 import static reach.base.Checks.broken;
 import static reach.base.Checks.invariant;
 import static reach.base.Checks.require;
+import static reach.manifest.machine.Release.V0_6;
+import static reach.manifest.machine.Release.V0_7;
+import static reach.manifest.machine.Release.V0_8;
+import static reach.manifest.machine.Release.V0_9;
 
 import java.time.Instant;
 import java.time.InstantSource;
@@ -193,6 +197,9 @@ public final class ManifestMachine implements StateMachine {
   /// That of the command in hand.
   private long era;
 
+  /// That of the command in hand.
+  private Release sentBy = V0_7;
+
   private volatile @Nullable History history;
 
   public ManifestMachine(NodeConfig config) {
@@ -266,10 +273,10 @@ public final class ManifestMachine implements StateMachine {
             .max()
             .orElse(0);
     var commands = new ArrayList<Command>();
-    if (isRaised() && ended != Objects.requireNonNullElse(tokensEndedMillis, 0L)) {
+    if (since(V0_8) && ended != Objects.requireNonNullElse(tokensEndedMillis, 0L)) {
       commands.add(new Command.EndTokens(ended));
     }
-    if (keepsHistory()) {
+    if (since(V0_9)) {
       commands.add(new Command.Stamp(now.toEpochMilli()));
     }
     return commands.stream()
@@ -292,12 +299,13 @@ public final class ManifestMachine implements StateMachine {
           "this build cannot read a committed command; run the newest build: "
               + unreadable.detail());
     }
+    sentBy = Release.sending(envelope);
     Progress before = progress();
     long viewBefore = layout.view().version();
     try {
       ChangeRequest asked = envelope.request();
       Result result = asked == null ? applyUnasked(envelope) : applyOnce(envelope, asked);
-      if (!envelope.isSince070()) {
+      if (!since(V0_7)) {
         inheritDigests();
       }
       invariant(
@@ -331,16 +339,18 @@ public final class ManifestMachine implements StateMachine {
     return log.snapshot() - log.skipped() - settingsAlone < newestSpec().number();
   }
 
-  private boolean isRaised() {
-    return layout.view().level() >= FormatLevel.SECOND;
+  /// Whether the rules that came with this release are in force.
+  private boolean since(Release release) {
+    return release.governs(sentBy, layout.view().level());
   }
 
-  private boolean keepsHistory() {
-    return layout.view().level() >= FormatLevel.THIRD;
+  /// Blocks had no eras before 0.6.0.
+  private long blockEra() {
+    return since(V0_6) ? era : 0;
   }
 
   private void record(ChangeHistory.Sender sender, ChangeSummary summary) {
-    if (keepsHistory()) {
+    if (since(V0_9)) {
       changes.add(sender, summary, log.snapshot());
     }
   }
@@ -352,7 +362,7 @@ public final class ManifestMachine implements StateMachine {
 
   /// Whether no digest can be erased in one form alone, or stored in a Base64 that was not noted.
   private boolean canConvertDigests() {
-    return layout.view().level() >= FormatLevel.THIRD
+    return since(V0_9)
         && !mayHaveErased()
         && (isEmpty() || DigestTable.hasNotedAllBase64(history, layout.view(), timeline));
   }
@@ -454,7 +464,6 @@ public final class ManifestMachine implements StateMachine {
 
   /// Applies the command, and leaves aside the request that it may serve.
   private Result applyAlone(Envelope envelope) {
-    boolean strict = envelope.strict();
     switch (envelope.command()) {
       case Command.Read() -> {
         return Result.of(requests.fences().mark());
@@ -471,8 +480,8 @@ public final class ManifestMachine implements StateMachine {
         return Result.of(requests.keys().note(key, figure));
       }
       case Command.Commit(Block block, var asked, var writtenOn, var writtenIn, var attempt) -> {
-        boolean misplaced = isMisplaced(block, writtenOn, writtenIn, strict);
-        return commit(block, attempt, asked == null ? List.of() : asked, misplaced, strict);
+        boolean misplaced = isMisplaced(block, writtenOn, writtenIn);
+        return commit(block, attempt, asked == null ? List.of() : asked, misplaced);
       }
       case Command.Judge(ChangeRequest request) -> {
         return judge(request);
@@ -508,7 +517,7 @@ public final class ManifestMachine implements StateMachine {
           requests
               .digests()
               .set(
-                  setting.length(), setting.letterCase(), replacing, isRaised() && mayHaveErased());
+                  setting.length(), setting.letterCase(), replacing, since(V0_8) && mayHaveErased());
       case Command.SetDigestForm set ->
           requests.digests().setForm(set, layout.view().level(), mayHaveErased());
       case Command.RestoreDigests(long origin, DigestSettings settings) -> {
@@ -541,7 +550,7 @@ public final class ManifestMachine implements StateMachine {
         return Result.of(requests.erasures().purgedThrough());
       }
       case Command.ActivateSpec(int number, SketchSpec spec) -> {
-        return Result.of(activate(number, spec, strict));
+        return Result.of(activate(number, spec));
       }
       case Command.Tick(long from, long to, int configured) -> {
         if (from == timeline.timeMillis() && to > from) {
@@ -565,7 +574,7 @@ public final class ManifestMachine implements StateMachine {
         return Result.of(boot(boot));
       }
       case Command.RaiseLevel(int level) -> {
-        raiseLevel(level, strict);
+        raiseLevel(level);
         if (canConvertDigests()) {
           requests.digests().convertFromNowOn();
         }
@@ -575,7 +584,7 @@ public final class ManifestMachine implements StateMachine {
         log.truncate(through);
       }
       case Command.BeginSpool() -> {
-        require(layout.view().level() >= FormatLevel.THIRD, "spools need format level 9");
+        require(since(V0_9), "spools need format level 9");
         log.spools().begin(timeline.timeMillis());
       }
       case Command.CommitSpool spool -> commitSpool(spool);
@@ -603,7 +612,7 @@ public final class ManifestMachine implements StateMachine {
           regroup(RegroupingChanges.drop(layout, serial, timeline.horizon()));
       case Command.AddHolders(var holders) -> {
         holders.forEach(holder -> log.addHolder(holder.snapshot(), holder.node()));
-        if (isRaised()) {
+        if (since(V0_8)) {
           epoch++;
         }
       }
@@ -629,7 +638,7 @@ public final class ManifestMachine implements StateMachine {
       case Command.Drain(String node) -> change(ViewChanges.drain(layout, node));
       case Command.SetDraining(long decidedOn, String node, boolean draining) -> {
         View next = ViewChanges.setDraining(layout, decidedOn, node, draining);
-        change(strict && !draining ? next.barringEarlierBlocks() : next);
+        change(since(V0_6) && !draining ? next.barringEarlierBlocks() : next);
       }
       case Command.AddToken(long decidedOn, Token token) ->
           change(ViewChanges.addToken(layout.view(), decidedOn, token));
@@ -643,7 +652,7 @@ public final class ManifestMachine implements StateMachine {
           change(ViewChanges.setSignOn(layout.view(), decidedOn, signOn));
       case Command.NoteIssuer noted -> change(ViewChanges.noteIssuer(layout.view(), noted));
       case Command.NoteBackup(long snapshot) -> {
-        if (isRaised() && backedUp instanceof TreeSet<Long>) {
+        if (since(V0_8) && backedUp instanceof TreeSet<Long>) {
           backedUp = new LinkedHashSet<>(backedUp);
         }
         backedUp.add(snapshot);
@@ -675,7 +684,7 @@ public final class ManifestMachine implements StateMachine {
       case Command.NoteErasuresSaved(long run, var saved) ->
           backupPlaces = backupPlaces.afterSaving(run, saved);
       case Command.ForgetBackupPlace(long run) -> backupPlaces = backupPlaces.forgetting(run);
-      case Command.BeginRestore begin -> beginRestore(begin, envelope);
+      case Command.BeginRestore begin -> beginRestore(begin);
       case Command.AdvanceRestore(long origin, int group) ->
           change(layout.view().withRestore(restoreAt(origin).withLoaded(group)));
       case Command.FindAncestor(String cluster) -> {
@@ -685,24 +694,24 @@ public final class ManifestMachine implements StateMachine {
         change(layout.view().withRestore(restoreAt(origin).finishedAt(log.snapshot())));
         pinSeconds = pinSeconds == null ? restoredPin : pinSeconds;
         timeline = timeline.from(log.snapshot(), newestSpec());
-        barEarlierFences(strict);
+        barEarlierFences();
         record(ChangeHistory.Sender.CLUSTER, new ChangeSummary("restore", null));
       }
       case Command.Found(String id, var spec, var level) -> {
         if (history == null) {
           found(id, spec);
           change(ViewChanges.atLeastAt(layout.view(), Objects.requireNonNullElse(level, 0)));
-          thirdLevelAfter = layout.view().level() >= FormatLevel.THIRD ? 0L : null;
+          thirdLevelAfter = since(V0_9) ? 0L : null;
           if (canConvertDigests()) {
             requests.digests().convertFromTheStart();
           }
-          barEarlierFences(strict);
+          barEarlierFences();
         }
       }
       case Command.RecordLoss(long lost) ->
-          recordLoss(strict, () -> change(ViewChanges.recordLoss(layout.view(), lost)));
+          recordLoss(() -> change(ViewChanges.recordLoss(layout.view(), lost)));
       case Command.Fork(String id, var knownVoters) -> {
-        recordLoss(strict, () -> history = found(id, null).fork(id, log.snapshot()));
+        recordLoss(() -> history = found(id, null).fork(id, log.snapshot()));
         change(VoterChanges.outranking(layout, Objects.requireNonNullElse(knownVoters, 0L)));
       }
     }
@@ -740,9 +749,9 @@ public final class ManifestMachine implements StateMachine {
     long before = log.snapshot();
     // A replica is filled under the numbers below its base, of which an old cluster has too few.
     if (before == 0) {
-      skipIfFirst(true);
+      skipIfFirst();
     } else if (before < Skip.SHORTEST) {
-      skip(true, era);
+      skip(era);
     }
     if (log.snapshot() == before) {
       settingsAlone += isEmpty() ? 1 : 0;
@@ -782,11 +791,11 @@ public final class ManifestMachine implements StateMachine {
 
   /// A node counts as drained once no committed block names it, and may then have been emptied.
   private boolean isMisplaced(
-      Block block, @Nullable Long writtenOn, @Nullable Long writtenIn, boolean strict) {
-    return (strict && block.holders().stream().anyMatch(layout::isDraining))
+      Block block, @Nullable Long writtenOn, @Nullable Long writtenIn) {
+    return (since(V0_6) && block.holders().stream().anyMatch(layout::isDraining))
         || (writtenOn != null && layout.view().barsBlocksOf(writtenOn))
         || (writtenIn != null && hasBootedSince(block.holders(), writtenIn))
-        || (layout.view().level() >= FormatLevel.THIRD
+        || (since(V0_9)
             && !layout.spansQuorum(Role.LOG, block.holders()));
   }
 
@@ -795,7 +804,7 @@ public final class ManifestMachine implements StateMachine {
         || hasBootedSince(List.copyOf(boots.keySet()), spool.epoch())) {
       throw new Refusal(Reason.STALE, "a node restarted or a group moved meanwhile");
     }
-    if (isMisplaced(spool.block(), spool.viewVersion(), spool.epoch(), true)) {
+    if (isMisplaced(spool.block(), spool.viewVersion(), spool.epoch())) {
       throw new Refusal(Reason.STALE, "the spool is on the wrong log nodes");
     }
     log.spool(spool.after(), spool.through(), spool.groups(), spool.block());
@@ -810,8 +819,7 @@ public final class ManifestMachine implements StateMachine {
       Block block,
       @Nullable Long attempt,
       List<ChangeRequest> asked,
-      boolean misplaced,
-      boolean strict) {
+      boolean misplaced) {
     long now = timeline.timeMillis();
     require(block.id().bornMillis() <= now, "a block from the future");
     OptionalLong earlier = log.earlierFate(block, attempt);
@@ -820,10 +828,10 @@ public final class ManifestMachine implements StateMachine {
     }
     Restore restore = layout.view().restore();
     Restore.admit(restore, asked);
-    if (restore != null && isRaised()) {
+    if (restore != null && since(V0_8)) {
       restore.admitAfterCount(asked);
     }
-    List<Verdict> verdicts = new ArrayList<>(requests.judge(asked, now, strict));
+    List<Verdict> verdicts = new ArrayList<>(requests.judge(asked, now, since(V0_6)));
     for (int i = 0; i < verdicts.size(); i++) {
       if (verdicts.get(i).equals(Verdict.NEW)) {
         verdicts.set(i, expiry.judge(asked.get(i), requests.loads()::rowsOf));
@@ -836,11 +844,11 @@ public final class ManifestMachine implements StateMachine {
       log.reject(block, attempt);
       return new Result(BlockLog.REJECTED, verdicts, null);
     }
-    if (isRaised() && isEmpty() && Restore.leavesRoom(asked)) {
+    if (since(V0_8) && isEmpty() && Restore.leavesRoom(asked)) {
       settingsAlone++;
     }
-    skipIfFirst(strict);
-    long snapshot = log.commit(block, strict ? era : 0);
+    skipIfFirst();
+    long snapshot = log.commit(block, blockEra());
     asked.forEach(request -> requests.add(request, snapshot, now));
     asked.forEach(request -> expiry = expiry.after(request, now));
     for (ChangeRequest request : asked) {
@@ -852,7 +860,7 @@ public final class ManifestMachine implements StateMachine {
         pinSeconds = seconds;
       }
       if (request.effect() instanceof ChangeRequest.Erase
-          && layout.view().level() >= FormatLevel.THIRD) {
+          && since(V0_9)) {
         backupPlaces = backupPlaces.afterErasure(snapshot);
       }
     }
@@ -904,12 +912,12 @@ public final class ManifestMachine implements StateMachine {
 
   /// The third level begins with a snapshot under the same spec, so that its answers apply at once
   /// and solvers notice it in the stream. An empty cluster stays at snapshot 0.
-  private void raiseLevel(int level, boolean strict) {
+  private void raiseLevel(int level) {
     View raised = ViewChanges.raiseLevel(layout, level, levels);
     if (level >= FormatLevel.THIRD && thirdLevelAfter == null) {
       long last = log.snapshot();
       if (last > 0) {
-        var _ = activate(newestSpec().number() + 1, newestSpec().spec(), strict);
+        var _ = activate(newestSpec().number() + 1, newestSpec().spec());
       }
       thirdLevelAfter = last;
       raised = raised.barringEarlierBlocks();
@@ -918,7 +926,7 @@ public final class ManifestMachine implements StateMachine {
   }
 
   /// The spec begins with an empty snapshot. Solvers rely on that to notice it in the stream.
-  private long activate(int number, SketchSpec spec, boolean strict) {
+  private long activate(int number, SketchSpec spec) {
     for (ActiveSpec active : timeline.specs()) {
       if (active.number() == number && active.spec().equals(spec)) {
         return active.sinceSnapshot();
@@ -927,13 +935,13 @@ public final class ManifestMachine implements StateMachine {
     if (number != timeline.specs().getLast().number() + 1) {
       throw new Refusal(Reason.STALE, "another rollout took spec number " + number);
     }
-    skipIfFirst(strict);
+    skipIfFirst();
     var next = new ActiveSpec(number, log.snapshot() + 1, spec);
-    timeline = isRaised() ? timeline.withKeepingPins(next) : timeline.with(next, strict);
-    return log.appendEmpty(strict ? era : 0);
+    timeline = since(V0_8) ? timeline.withKeepingPins(next) : timeline.with(next, since(V0_6));
+    return log.appendEmpty(blockEra());
   }
 
-  private void beginRestore(Command.BeginRestore begin, Envelope envelope) {
+  private void beginRestore(Command.BeginRestore begin) {
     Restore known = layout.view().restore();
     boolean underWay = known != null && !known.whole();
     if (known != null
@@ -951,7 +959,7 @@ public final class ManifestMachine implements StateMachine {
     if (begin.viewVersion() != layout.view().version()) {
       throw new Refusal(Reason.STALE, "another restore may have begun");
     }
-    long floor = envelope.isSince070() ? Restore.floorFor(begin.snapshot()) : begin.snapshot();
+    long floor = since(V0_7) ? Restore.floorFor(begin.snapshot()) : begin.snapshot();
     Restore restore = Restore.begun(begin.backup(), Math.max(floor, log.snapshot()));
     long origin = restore.origin();
     log.restartAt(origin);
@@ -962,19 +970,19 @@ public final class ManifestMachine implements StateMachine {
     unusedThrough = 0;
     timeline = timeline.from(origin, new ActiveSpec(begin.specNumber(), origin, begin.spec()));
     change(layout.view().withRestore(restore));
-    skip(envelope.strict(), era);
+    skip(era);
   }
 
   /// A loss that is news renames the cluster, and ends every pin, also those that name no cluster.
-  private void recordLoss(boolean strict, Runnable noting) {
+  private void recordLoss(Runnable noting) {
     Optional<String> before = clusterName();
     noting.run();
     if (clusterName().equals(before)) {
       return;
     }
-    barEarlierFences(strict);
-    if (strict && log.snapshot() > 0) {
-      skip(true, era);
+    barEarlierFences();
+    if (since(V0_6) && log.snapshot() > 0) {
+      skip(era);
       timeline = timeline.from(log.snapshot(), newestSpec());
     }
     record(ChangeHistory.Sender.CLUSTER, new ChangeSummary("loss", null));
@@ -988,22 +996,22 @@ public final class ManifestMachine implements StateMachine {
 
   /// An empty cluster stays at snapshot 0, which is the same in all. Its first number comes from
   /// its name alone, so that a place of backups can tell by the numbers that it has gone back.
-  private void skipIfFirst(boolean strict) {
+  private void skipIfFirst() {
     if (log.snapshot() == 0) {
-      skip(strict, 0);
+      skip(0);
       unusedThrough = Math.max(0, log.snapshot() - Skip.RUN_UP);
     }
   }
 
-  private void skip(boolean strict, long salt) {
-    if (strict) {
+  private void skip(long salt) {
+    if (since(V0_6)) {
       clusterName()
           .ifPresent(name -> log.skipTo(new Slot(Skip.from(log.snapshot(), name, salt), era)));
     }
   }
 
-  private void barEarlierFences(boolean strict) {
-    if (strict) {
+  private void barEarlierFences() {
+    if (since(V0_6)) {
       requests.fences().leap(clusterName().orElse(""));
     }
   }
@@ -1015,7 +1023,7 @@ public final class ManifestMachine implements StateMachine {
   /// No part of a backup can be pinned, so its changes need not fill the shards' disks.
   private int pinSecondsNow(int configured) {
     Restore restore = layout.view().restore();
-    boolean restoring = isRaised() && restore != null && !restore.whole();
+    boolean restoring = since(V0_8) && restore != null && !restore.whole();
     return restoring ? 0 : Objects.requireNonNullElse(pinSeconds, configured);
   }
 
@@ -1186,7 +1194,7 @@ public final class ManifestMachine implements StateMachine {
     describedAt = Objects.requireNonNullElse(saved.fields().describedAt(), 0L);
     thirdLevelAfter = saved.fields().thirdLevelAfter();
     List<Long> backups = Objects.requireNonNullElse(saved.fields().backedUp(), List.of());
-    backedUp = isRaised() ? new LinkedHashSet<>(backups) : new TreeSet<>(backups);
+    backedUp = since(V0_8) ? new LinkedHashSet<>(backups) : new TreeSet<>(backups);
     settingsAlone = Objects.requireNonNullElse(saved.fields().settingsAlone(), 0L);
     backupPlaces = Objects.requireNonNullElse(saved.fields().backupPlaces(), BackupPlaces.NONE);
     backupFolders =

@@ -38,7 +38,7 @@ record RequestTables(
 
   /// A verdict for each request of one block. It changes nothing.
   ///
-  /// @param strict see [reach.manifest.Envelope#strict]
+  /// @param strict whether the rules of [Release#V0_6] are in force
   List<Verdict> judge(List<ChangeRequest> requests, long nowMillis, boolean strict) {
     var names =
         requests.stream()
