@@ -22,6 +22,10 @@ These were written before the run on 1,000 machines and its rehearsals. The 100 
 9. **Does any single fault there cause a refusal or a wait of 30 s, and what does a power cut of every node cost?**
 10. **Do the promises hold there?** The harness records the faults, and 300 answers of each mix are compared with exact greedy.
 
+1,000 machines were then not to be had, and 500 ran instead. These were written before asking for them again. Questions 6, 7, 9 and 10 still stand for 995 members and 200 groups, which only that many machines have.
+
+11. **Does ingest now recover after a power cut of every node?** It collapsed on 16 one-core machines, and the fix has run only on one machine. The test is those 16 again, which also try each step of the changed kit before the large run.
+
 ## The kit
 
 The last two attempts on many machines were lost to steps that were typed by hand. [`scripts/scale`](../docs/scale.md#method) is now the same for 15 local nodes and for 1,000 machines.

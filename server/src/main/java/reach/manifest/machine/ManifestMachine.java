@@ -517,7 +517,10 @@ public final class ManifestMachine implements StateMachine {
           requests
               .digests()
               .set(
-                  setting.length(), setting.letterCase(), replacing, since(V0_8) && mayHaveErased());
+                  setting.length(),
+                  setting.letterCase(),
+                  replacing,
+                  since(V0_8) && mayHaveErased());
       case Command.SetDigestForm set ->
           requests.digests().setForm(set, layout.view().level(), mayHaveErased());
       case Command.RestoreDigests(long origin, DigestSettings settings) -> {
@@ -790,13 +793,11 @@ public final class ManifestMachine implements StateMachine {
   }
 
   /// A node counts as drained once no committed block names it, and may then have been emptied.
-  private boolean isMisplaced(
-      Block block, @Nullable Long writtenOn, @Nullable Long writtenIn) {
+  private boolean isMisplaced(Block block, @Nullable Long writtenOn, @Nullable Long writtenIn) {
     return (since(V0_6) && block.holders().stream().anyMatch(layout::isDraining))
         || (writtenOn != null && layout.view().barsBlocksOf(writtenOn))
         || (writtenIn != null && hasBootedSince(block.holders(), writtenIn))
-        || (since(V0_9)
-            && !layout.spansQuorum(Role.LOG, block.holders()));
+        || (since(V0_9) && !layout.spansQuorum(Role.LOG, block.holders()));
   }
 
   private void commitSpool(Command.CommitSpool spool) {
@@ -816,10 +817,7 @@ public final class ManifestMachine implements StateMachine {
 
   /// A repeat of a rejected commit judges its requests afresh, so their verdicts need not be kept.
   private Result commit(
-      Block block,
-      @Nullable Long attempt,
-      List<ChangeRequest> asked,
-      boolean misplaced) {
+      Block block, @Nullable Long attempt, List<ChangeRequest> asked, boolean misplaced) {
     long now = timeline.timeMillis();
     require(block.id().bornMillis() <= now, "a block from the future");
     OptionalLong earlier = log.earlierFate(block, attempt);
@@ -859,8 +857,7 @@ public final class ManifestMachine implements StateMachine {
       if (request.effect() instanceof ChangeRequest.SetPinPeriod(int seconds)) {
         pinSeconds = seconds;
       }
-      if (request.effect() instanceof ChangeRequest.Erase
-          && since(V0_9)) {
+      if (request.effect() instanceof ChangeRequest.Erase && since(V0_9)) {
         backupPlaces = backupPlaces.afterErasure(snapshot);
       }
     }
