@@ -85,6 +85,8 @@ restored into four, and each time is the whole command's.
 
 What a later backup sends depends on the merges since the last. A backup also holds the changes that can still be pinned, at 6 to 9 bytes each. These ran after the load's had expired.
 
+At production's size, by estimate, each replica's 56 GB take 10 minutes to send at 100 MB/s, and as long to read back.
+
 ## Under faults
 
 One run of ten minutes had 6 nodes, every kind of change, and 24 faults, from pauses and partitions to power loss, damaged files and a full disk (`--seed 24 --restores 6`). Of 92 backups, the harness killed

@@ -46,3 +46,7 @@ and a producer that keys in lower case may spell its households as it likes. The
 
 The consumer committed the offset after its last message, which under transactions is the closing marker. Once an idle topic had expired, that offset was gone, and it stopped though it had missed nothing.
 Letting one expired offset pass would also hide one lost removal. So it now asks for Kafka's notice of a partition's end, which comes in order with the messages, and commits that offset.
+
+## On a real broker
+
+It was run with Kafka 4.1.1 and `confluent-kafka` 2.14.0, without TLS or SASL. With 600,000 changes, and one of two consumers killed, every segment's size matched the topic.

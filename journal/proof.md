@@ -20,6 +20,8 @@ The machine was shared, so times differ by a fifth between runs. Rounds and pair
 The second row adds no round, and its CPU is lost in the noise: 120 against 126 ms on wide data, and 119 against 90 on deep. The lowest floors are 0.02 and 0.15.
 They belong to a few picks in a target that holds little of any large segment, such as households with short rows. There only rows say anything of the unlisted segments, and those are a screen's.
 
+In a later run on the benchmark's wide data, where plans have about 99% of greedy's reach, 64% were proved and the mean floor was 0.86.
+
 **Why the columns give a sound bound.** The shortlist depends on the sample, so "the best plan's listed picks" is no fixed set, and Chernoff's bound does not apply to it. Its picks among the `n`
 largest candidates are a fixed set. So the bound is taken only for a list that holds such a prefix, which the pilot's does and usually the first plan's. Eight lengths of prefix and 160 thresholds make 1,440 events with the target's count, hence 6.7 deviations.
 The steps that it subtracts may depend on the sample freely, as that inequality holds for any set.

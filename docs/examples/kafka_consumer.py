@@ -4,6 +4,27 @@ A message is JSON, such as {"segment": "acme/auto/7", "household": "h-1", "op": 
 be the household, so that each pair's changes stay in order in one partition.
 """
 
+# It skips a message whose household is empty or a mark such as NULL, if its key names no other. A dead
+# letter is a JSON line with the cause, and the key and value in Base64, written before the commit.
+#
+# Besides the cases in docs/examples.md, it stops if:
+#
+# - a message has another field. Pass --ignore-field if that neither removes nor ends a pair.
+# - the topic was made again or is a mirror, or a broker lost messages. --accept reset goes back to the
+#   oldest messages. In a mirror, you can set the offsets instead.
+# - the topic has gained partitions, which moves keys. Pass --accept partitions once. Order is kept if it
+#   had caught up before they were added.
+# - a pair's add and removal wait in two partitions. Pass --unordered until it has caught up, and then
+#   load the segments again.
+# - the topic has several partitions, and a key is a digest or UUID that is not in lower case. Reach takes
+#   a digest's two cases for one household, and Kafka gives them no order. Name the keys' case with
+#   --key-case, or pass `any` if each household has one key.
+# - Reach refuses a whole batch, or is away for two minutes.
+#
+# Its group is GROUP.CLUSTER. Every consumer reads all partitions, keeps the group's backlog in a temporary
+# file, and leaves signs in the cluster. A gap in the offsets is only logged, since past compaction looks
+# like an aborted transaction.
+
 import argparse
 import base64
 import collections

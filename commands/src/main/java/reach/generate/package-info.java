@@ -32,6 +32,10 @@
 /// order of its batches, and the check stays exact.
 ///
 /// Any batch can be made alone, on any machine, in a heap of 512 MB.
+///
+/// A data set has at most one segment for every 25 pairs, down to a thirty-second of the full
+/// number, and at most 20B pairs. `classic-wide` and `classic-deep` are easier in every way, and
+/// serve only to compare with the figures of 0.3.0.
 @NullMarked
 package reach.generate;
 

@@ -5,6 +5,10 @@
 /// - A process is signalled only if it is still the one that was started.
 ///
 /// Each command runs on one thread.
+///
+/// `up` and `configure` give a new cluster's folder mode 700 even if it has other files, and refuse
+/// a shared one such as `/tmp`. `up` founds only a cluster whose folder it has just made. It starts
+/// drained nodes too, but not forgotten ones.
 @NullMarked
 package reach.ops;
 

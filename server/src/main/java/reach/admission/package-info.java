@@ -31,6 +31,26 @@
 ///   disconnected.
 /// - **A refusal can come in the middle of an upload.** The gateway discards the rest of the body
 ///   for up to 60 s, so a client that reads only after sending gets it too.
+///
+/// ## A gateway's classes of request
+///
+/// | class | at once | waiting | share of the heap |
+/// |---|---|---|---|
+/// | plans and counts | 1,024 | 256 | 1/16 |
+/// | long ones: over 64 KiB, chunked or gzipped | 512 | 128 | 1/8 |
+/// | batches, at about 100 bytes a row, and details, at about 500 | 256 | 256 | 3/16 |
+/// | bulk batches that are held back | 256 | none | 3/16 |
+/// | searches, and all others | 256 each | 256 each | |
+///
+/// A query then waits for the solver, which has working memory of its own. Beside its plans it runs
+/// 6 counts, 4 searches and 2 plans with `prove`. Only 16 more of those may wait. A plan like those
+/// that have lately run long may pass plans that came up to a second earlier.
+///
+/// All requests together hold at most 5/8 of the heap, less any tables of prices, and less the
+/// households of a gateway that is a shard node too. The rest is mostly for the segments' sizes.
+/// 512 MiB are kept for the oldest plan, so that one can always end. A request whose lists alone
+/// need over 5/8 of the heap, less 80 MiB, gets 413. A plan with `prove` gets 429 if it holds over
+/// 1/12 of the heap while another plan lacks memory.
 @NullMarked
 package reach.admission;
 

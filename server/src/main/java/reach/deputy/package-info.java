@@ -14,6 +14,11 @@
 /// | A deputy is dead or slow. | A node asks its next one after 0.3 s. For names it waits 0.8 to 8 s, or 2 s if the deputy stops answering pings. |
 /// | All three of a node's deputies fail. | It asks the voters itself: after 3 s if the deputies are silent, and otherwise 20 s. It waits ten times as long if the catalog has not answered it since it started. |
 /// | Two deputies bring the leader no answer from a node. | The leader calls the node itself. |
+///
+/// Deputies are taken across failure domains from the log nodes that do not vote, and each node
+/// uses three. A founding deputy still serves when it is drained. A cluster that grows gets more,
+/// and replaces any of those that is drained. They add about 30 ms at 1,000 nodes: see
+/// journal/catalog-load.md.
 @NullMarked
 package reach.deputy;
 

@@ -6,6 +6,13 @@
 /// when to ask the voters again.
 ///
 /// All that is public here may be shared between threads.
+///
+/// A rule that gets fewer days removes what is due in its own snapshot, or by a sweep if that
+/// exceeds one deletion. A row that a load's commit drops still has its segment replaced, and does
+/// not count against shrinking. If a sweeping gateway stops, another goes on within seconds.
+/// Segments whose due pairs do not fit the disks come last, and from format level 9 are split by
+/// households. The lag also grows while a gateway cannot read the catalog, or its own clock is on a
+/// later day.
 @NullMarked
 package reach.expiry;
 

@@ -64,6 +64,24 @@
 /// To move a test cluster's date, make it with `--java-option=-Dreach.test.clock-offsets=FOLDER`. A
 /// file there named `all`, or named after a node, holds a duration such as `P30D` that is added to
 /// the clock. One move of over two days must be confirmed.
+///
+/// ## Verdicts
+///
+/// | verdict | what is checked |
+/// |---|---|
+/// | `DURABILITY` | Each batch appears whole, no later than its acknowledgement says, and stays. |
+/// | `SNAPSHOTS` | No answer is older than one given before its request. Pins are honoured. |
+/// | `COMPLETENESS` | Exact counts and gains, every size, and each search's matches equal the truth. |
+/// | `HONEST_REPORTING` | Reach is within 2%, quality is at least 95%, and the gains sum to the reach. |
+/// | `DETERMINISM` | A repeat is identical at any gateway. A snapshot has one spec, and specs never go back. |
+/// | `IDEMPOTENCY` | A repeated key gets its first answer, as a replay. The same key with another body gets 422. |
+/// | `HISTORY` | The history has one entry for each change that took effect, other than plain batches and sweeps, and none for any other. |
+/// | `INTERFACE` | Statuses and `Retry-After` are as documented, and plans obey their constraints. |
+/// | `PROGRESS` | No node stops by itself. A healed cluster becomes whole, and refuses nothing. |
+/// | `OVERLOAD_REFUSED` | Every call in a flood gets a reply, and a batch that got 429 is not saved. |
+/// | `NO_REFUSAL` | With one node dead or paused, no live gateway refuses, and no backup fails. |
+/// | `TOKENS` | A new token works at once on every gateway, and a revoked one stops within a second and for good. |
+/// | `SHORT_WAIT` | With one node dead or paused, no wait is 3 s over the p99 between faults. Outside floods, a running gateway is never 3 s past `timeout_ms`. |
 @NullMarked
 package reach.faults;
 

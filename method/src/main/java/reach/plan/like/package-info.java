@@ -2,6 +2,8 @@
 ///
 /// The seed's rows name every segment that holds any of its households, so they are read once and
 /// counted here. The planner then gets an ordinary pool. The rules of [reach.plan] hold.
+///
+/// In a sampled seed a segment needs 20 sampled households, which may raise the least overlap.
 @NullMarked
 package reach.plan.like;
 

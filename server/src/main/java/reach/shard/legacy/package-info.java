@@ -10,6 +10,10 @@
 /// | Otherwise. | The one with the most pairs, then with the fewest that lack a day, then with the latest days. |
 ///
 /// Only the first row proves a copy wrong, and hidden days lose nothing.
+///
+/// A replica that has days is compared with the other holders' after it is opened and after its
+/// group moves, on up to a tenth of a core, or at full speed at format level 7. From level 8 on,
+/// two decide alone once the third has been silent for `dead_seconds`.
 @NullMarked
 package reach.shard.legacy;
 

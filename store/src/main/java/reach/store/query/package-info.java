@@ -5,6 +5,9 @@
 /// on its arc, a few batches of pairs, and no more of a sketch than it may send.
 ///
 /// Only [reach.store.query.Answers] and the cache of clauses are shared between threads.
+///
+/// A group with more rows than the request allows sends only the degrees of some, and the solver
+/// then fetches those in pages of known size.
 @NullMarked
 package reach.store.query;
 
