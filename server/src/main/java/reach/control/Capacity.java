@@ -23,6 +23,10 @@ final class Capacity {
 
   private static final int WARNING_PERCENT = 75;
 
+  /// A move for the sake of a heap must gain this share of one. Groups that are alike would
+  /// otherwise go to and fro as they grow.
+  private static final double LEAST_RELIEF = 0.1;
+
   /// The limit of a node with a heap of 256 MB, presumed while the catalog knows of none.
   private static final long UNHEARD_LIMIT = 2_500_000;
 
@@ -201,9 +205,24 @@ final class Capacity {
   boolean hasRoomToSpare(
       String node, int group, Collection<Integer> kept, String giver, Collection<Integer> givers) {
     double share = shareWith(node, group, kept);
-    double giversShare = (double) householdsOf(givers) / (double) limitOf(giver);
     return fits(node, group, kept)
-        && (!wouldBeFilling(node, group, kept) || (share < 1 && share <= giversShare));
+        && (!wouldBeFilling(node, group, kept) || (share < 1 && share <= shareOf(giver, givers)));
+  }
+
+  /// Whether a node would be clearly less full with a group than its giver is.
+  boolean relieves(
+      String node, int group, Collection<Integer> kept, String giver, Collection<Integer> givers) {
+    return fits(node, group, kept)
+        && shareWith(node, group, kept) + LEAST_RELIEF <= Math.min(1, shareOf(giver, givers));
+  }
+
+  /// Whether its groups bring a node to the warning.
+  boolean isFilling(String node, Collection<Integer> kept) {
+    return shareOf(node, kept) >= WARNING_PERCENT / 100.0;
+  }
+
+  double shareOf(String node, Collection<Integer> kept) {
+    return (double) householdsOf(kept) / (double) limitOf(node);
   }
 
   /// Whether a group would bring a node to the warning.
@@ -217,8 +236,17 @@ final class Capacity {
 
   /// How many groups like one a node can take beside those that it keeps, without filling.
   long roomFor(String node, int group, Collection<Integer> kept) {
-    return Math.max(0, limitOf(node) - householdsOf(kept) - 1)
-        / Math.max(1, of(group).households());
+    return groupsBelow(limitOf(node), group, kept);
+  }
+
+  /// The same without coming to the warning, though a node with no group can take any that fits.
+  long roomToGrowFor(String node, int group, Collection<Integer> kept) {
+    long alone = kept.isEmpty() ? Math.min(1, roomFor(node, group, kept)) : 0;
+    return Math.max(alone, groupsBelow(limitOf(node) / 100 * WARNING_PERCENT, group, kept));
+  }
+
+  private long groupsBelow(long households, int group, Collection<Integer> kept) {
+    return Math.max(0, households - householdsOf(kept) - 1) / Math.max(1, of(group).households());
   }
 
   private boolean fits(String node, int group, Collection<Integer> kept) {

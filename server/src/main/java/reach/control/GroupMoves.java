@@ -77,7 +77,10 @@ final class GroupMoves {
     var plan = new GroupMoves(observation, gone, lag, capacity);
     observation.groups().forEach(plan::repair);
     if (plan.moves.isEmpty() && observation.groups().allMatch(plan::isSettled)) {
-      plan.rebalance(observation.layout().sets().all().getLast());
+      plan.targets.forEach(node -> plan.relieveHeap(node.name()));
+      if (plan.moves.isEmpty()) {
+        plan.rebalance(observation.layout().sets().all().getLast());
+      }
     }
     return plan.moves;
   }
@@ -287,8 +290,14 @@ final class GroupMoves {
     if (outgoing == null || mustLeave(outgoing, group)) {
       return false;
     }
+    String incoming = requireNonNull(moving.incoming());
+    if (capacity.isFilling(outgoing, inHeapOf(outgoing))
+        && capacity.shareOf(incoming, inHeapOf(incoming))
+            < capacity.shareOf(outgoing, inHeapOf(outgoing))) {
+      return false;
+    }
     // The loads already count this move as done, which narrows the gap by two.
-    int gap = loadOf(outgoing, group) - loadOf(moving.incoming(), group) + 2;
+    int gap = loadOf(outgoing, group) - loadOf(incoming, group) + 2;
     return observation.keepsPace(outgoing, group) && !improves(moving, gap);
   }
 
@@ -320,6 +329,32 @@ final class GroupMoves {
                 .thenComparingInt(node -> loadOf(node.name(), group))
                 .thenComparingInt(node -> keptBy(node.name()).size())
                 .thenComparing(node -> !partners.contains(node.name())));
+  }
+
+  /// Even numbers of groups need not fill the heaps evenly, since sets share nodes and heaps differ.
+  /// So a node that is filling gives up a group, if it can one of the newest set, which will stay.
+  private void relieveHeap(String from) {
+    List<Integer> givers = keptBy(from);
+    if (capacity.isFilling(from, givers)) {
+      givers.stream()
+          .sorted(Comparator.reverseOrder())
+          .filter(group -> moves.stream().noneMatch(move -> move.group() == group))
+          .flatMap(group -> relievingHeap(from, group).map(to -> new Move(group, to)).stream())
+          .findFirst()
+          .ifPresent(relief -> move(relief.group(), relief.placement()));
+    }
+  }
+
+  private Optional<Placement> relievingHeap(String from, int group) {
+    List<String> holders = layout.placement(group).holders();
+    Predicate<String> fits =
+        node ->
+            hasRoomForTables(node, group, from)
+                && capacity.relieves(node, group, inHeapOf(node), from, keptBy(from));
+    return bestTarget(group, from, fits)
+        .filter(to -> !isOnProbation(to))
+        .map(to -> new Placement(holders, to.name(), from))
+        .filter(next -> layout.domainsOf(next.future()) >= layout.domainsOf(holders));
   }
 
   /// Starts one wave of moves that spread domains or even out the load. The log is pinned while a

@@ -97,7 +97,8 @@ final class Regrouper {
         next);
   }
 
-  private static boolean hasRoom(GroupSet target, Observation observation, Capacity capacity) {
+  /// Both sets grow until the old one is dropped, and after the switch nothing can be given up.
+  static boolean hasRoom(GroupSet target, Observation observation, Capacity capacity) {
     Layout layout = observation.layout();
     long bytes = Math.max(1, observation.roomFor(target.first()));
     long replicas = 0;
@@ -105,7 +106,7 @@ final class Regrouper {
       if (observation.hasWorkingShardDisk(node.name())) {
         ShardReport report = observation.shard(node.name()).orElseThrow();
         List<Integer> kept = report.replicas().stream().map(ShardReport.Claim::group).toList();
-        long inHeap = capacity.roomFor(node.name(), target.first(), kept);
+        long inHeap = capacity.roomToGrowFor(node.name(), target.first(), kept);
         replicas += Math.clamp(Math.min(inHeap, report.spareBytes() / bytes), 0, target.size());
       }
     }

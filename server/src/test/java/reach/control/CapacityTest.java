@@ -37,6 +37,7 @@ class CapacityTest {
   private static final long BOOT = 5;
   private static final long APPLIED = 9;
   private static final long LIMIT = 1_600;
+  private static final int FIRST_NEW_GROUP = 100_000;
   private static final List<String> FIRST = List.of("n0", "n1", "n2");
 
   private List<Placement> placements =
@@ -253,9 +254,10 @@ class CapacityTest {
   void theGroupOfANodeThatHasStoppedApplyingMovesToOneWithRoom() {
     allAnswer(100_000_000, 9_000_000);
     answer("n0", 8_000_000, 9_000_000);
+    answer("n3", 19_000_000, 9_000_000);
     verdict();
     assertThat(GroupMoves.plan(observation(), Set.of(), LagDetector.Verdict.NONE, capacity))
-        .as("merely full")
+        .as("merely full, as n3 would nearly be")
         .isEmpty();
 
     answer("n0", 5_000_000, 9_000_000);
@@ -443,7 +445,58 @@ class CapacityTest {
     assertThat(verdict().full()).contains("pin period");
   }
 
-  private Layout withNewGroups(Layout layout) {
+  @Test
+  void aRegroupingBeginsOnlyIfBothSetsHaveRoomToGrow() {
+    placements = List.of(Placement.settled(FIRST), Placement.settled(FIRST));
+    newGroups = List.of(Placement.NOWHERE, Placement.NOWHERE);
+    GroupSet target = observation().layout().sets().all().getLast();
+    allAnswer(LIMIT, 250);
+    verdict();
+    assertThat(Regrouper.hasRoom(target, observation(), capacity)).isTrue();
+
+    allAnswer(LIMIT, 350);
+    verdict();
+    assertThat(Regrouper.hasRoom(target, observation(), capacity)).isFalse();
+  }
+
+  @Test
+  void aNodeThatBothSetsAreFillingGivesANewGroupAwayForGood() {
+    var other = Placement.settled(List.of("n0", "n1", "n3"));
+    placements = List.of(Placement.settled(FIRST));
+    newGroups = List.of(Placement.settled(FIRST), other);
+    switched = true;
+    assertThat(movesWith(350)).isEmpty();
+
+    var moving = new Placement(FIRST, "n3", "n0");
+    assertThat(movesWith(450)).containsExactly(new Command.Move(FIRST_NEW_GROUP, moving));
+    newGroups = List.of(moving, other);
+    assertThat(movesWith(450)).as("while it is copied").isEmpty();
+    newGroups = List.of(Placement.settled(moving.future()), other);
+    assertThat(movesWith(450)).as("afterwards").isEmpty();
+  }
+
+  @Test
+  void aNodeThatOnlyOldGroupsFillGivesOneAway() {
+    placements = List.of(Placement.settled(FIRST), Placement.settled(FIRST));
+    newGroups = List.of(Placement.settled(List.of("n1", "n2", "n3")));
+    switched = true;
+    allAnswer(10 * LIMIT, 800);
+    answer("n0", LIMIT, 800);
+    assertThat(verdict().full()).contains("of n0");
+    assertThat(GroupMoves.plan(observation(), Set.of(), LagDetector.Verdict.NONE, capacity))
+        .containsExactly(new Command.Move(1, new Placement(FIRST, "n3", "n0")));
+  }
+
+  private List<Command.Move> movesWith(long eachGroup) {
+    allAnswer(LIMIT, eachGroup);
+    verdict();
+    return GroupMoves.plan(observation(), Set.of(), LagDetector.Verdict.NONE, capacity);
+  }
+
+  private Layout layout() {
+    Layout layout =
+        Layout.first(Configs.of(4, 4, placements.size()))
+            .with(new View(1, List.of(), draining, placements, List.of(), restore, List.of()));
     if (newGroups.isEmpty()) {
       return layout;
     }
@@ -476,8 +529,10 @@ class CapacityTest {
   private void answer(String node, long limit, long eachGroup) {
     Map<Integer, Long> held = new HashMap<>();
     List<ShardReport.Claim> claims = new ArrayList<>();
-    for (int group = 0; group < placements.size(); group++) {
-      if (placements.get(group).holders().contains(node)) {
+    Layout layout = layout();
+    for (int group :
+        layout.sets().served().stream().flatMapToInt(GroupSet::groups).toArray()) {
+      if (layout.placement(group).holders().contains(node)) {
         held.put(group, eachGroup);
         claims.add(new ShardReport.Claim(group, APPLIED, APPLIED, true, 0));
       }
@@ -506,14 +561,11 @@ class CapacityTest {
   private Observation observation() {
     answers.forEach(
         (node, report) -> limits.put(node, requireNonNull(report.shard()).households().limit()));
-    Layout layout =
-        Layout.first(Configs.of(4, 4, placements.size()))
-            .with(new View(1, List.of(), draining, placements, List.of(), restore, List.of()));
     long newest = APPLIED + unapplied.size();
     var state =
         new ManifestMachine.State(
             new Progress(newest, 0, APPLIED, 0, BOOT),
-            withNewGroups(layout),
+            layout(),
             Map.of("n0", BOOT, "n1", BOOT, "n2", BOOT, "n3", BOOT),
             new BlockPage(APPLIED, newest, List.copyOf(unapplied)),
             Map.copyOf(limits));
