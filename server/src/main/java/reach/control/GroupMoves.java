@@ -331,8 +331,9 @@ final class GroupMoves {
                 .thenComparing(node -> !partners.contains(node.name())));
   }
 
-  /// Even numbers of groups need not fill the heaps evenly, since sets share nodes and heaps differ.
-  /// So a node that is filling gives up a group, if it can one of the newest set, which will stay.
+  /// Even numbers of groups need not fill the heaps evenly, since sets share nodes and heaps
+  /// differ. So a node that is filling gives up a group, if it can one of the newest set, which
+  /// will stay.
   private void relieveHeap(String from) {
     List<Integer> givers = keptBy(from);
     if (capacity.isFilling(from, givers)) {

@@ -104,8 +104,9 @@
 /// A node's limit holds while it is down, if it has ever reported one. For a silent or lagging
 /// replica, all that its group gains counts, and nothing that it forgets. While no replica of a
 /// group is up, every 12 bytes of its log count as a new household. A moving group counts on both
-/// nodes. Rebalancing never fills a node. A group that must leave a lost or draining node does not
-/// go to one that it would fill, unless some node is full already; with nowhere to go, it stays.
+/// nodes. A node that is 75% full gives a group to one that would end clearly less full.
+/// Rebalancing never fills a node. A group that must leave a lost or draining node does not go to
+/// one that it would fill, unless some node is full already; with nowhere to go, it stays.
 ///
 /// ## Ticks
 ///

@@ -530,8 +530,7 @@ class CapacityTest {
     Map<Integer, Long> held = new HashMap<>();
     List<ShardReport.Claim> claims = new ArrayList<>();
     Layout layout = layout();
-    for (int group :
-        layout.sets().served().stream().flatMapToInt(GroupSet::groups).toArray()) {
+    for (int group : layout.sets().served().stream().flatMapToInt(GroupSet::groups).toArray()) {
       if (layout.placement(group).holders().contains(node)) {
         held.put(group, eachGroup);
         claims.add(new ShardReport.Claim(group, APPLIED, APPLIED, true, 0));
