@@ -349,6 +349,7 @@ public final class ShardNode implements AutoCloseable {
     loops.forEach(Loop::stop);
     List<Replica> retired = replicas.close();
     loops.forEach(Loop::close);
+    manager.close();
     retired.forEach(
         replica -> host.scheduler().await(replica.store().closed(), Timing.BRIEF_TIMEOUT));
   }
