@@ -70,6 +70,11 @@ public final class PrepareCommand implements Callable<Integer> {
       }
       load(client, isNew ? 0 : BATCHES);
       ask(client);
+      if (isNew) {
+        Practice.load(client);
+      } else {
+        Practice.ask(client);
+      }
       Deadline deadline = Deadline.after(PATIENCE);
       while (!StatusCommand.fetch(client).healthy()) {
         deadline.check("a healthy cluster");

@@ -242,7 +242,7 @@ final class Readiness {
     List<String> lines =
         new String(Files.readAllBytes(log), StandardCharsets.UTF_8)
             .lines()
-            .filter(line -> !line.startsWith("\t") && !line.startsWith(NodeProcesses.JVM_NOTICE))
+            .filter(line -> !line.startsWith("\t"))
             .toList();
     return String.join("\n", lines.subList(Math.max(0, lines.size() - count), lines.size()));
   }

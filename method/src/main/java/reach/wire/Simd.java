@@ -7,16 +7,32 @@ import java.lang.management.ManagementFactory;
 /// the same result. They are in classes named `Vector...`, which cannot be loaded without the
 /// module.
 public final class Simd {
+  private static final String MODULE = "jdk.incubator.vector";
+
   /// The API is far slower than a scalar loop wherever the optimising compiler does not turn it
   /// into single instructions. For gathers and compression that takes AVX2, which ARM's NEON does
   /// not match. See journal/vector-reads.md.
   public static final boolean ENABLED =
-      ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
-          && option("UseAVX") >= 2
+      option("UseAVX") >= 2
           && option("MaxVectorSize") >= 32
-          && option("TieredStopAtLevel") == 4;
+          && option("TieredStopAtLevel") == 4
+          && (ModuleLayer.boot().findModule(MODULE).isPresent() || loadModule());
 
   private Simd() {}
+
+  /// A JVM that starts with an incubating module cannot use the linked classes of its ahead-of-time
+  /// cache. So a node adds the module now, as the JDK adds its agents' modules. Other commands are
+  /// not given the access that this takes. See journal/cold-jvms.md.
+  private static boolean loadModule() {
+    try {
+      Class.forName("jdk.internal.module.Modules")
+          .getMethod("loadModule", String.class)
+          .invoke(null, MODULE);
+      return true;
+    } catch (ReflectiveOperationException unable) {
+      return false;
+    }
+  }
 
   /// 0 if this JVM has no such option.
   private static int option(String name) {

@@ -16,10 +16,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import reach.faults.TestPorts;
 import reach.ops.deploy.NodeProcesses;
+import reach.wire.Simd;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LauncherIT {
   private static final String CACHED = "with its ahead-of-time cache";
+  private static final String VECTORS = "with vector instructions";
 
   @TempDir Path temp;
 
@@ -63,25 +65,30 @@ class LauncherIT {
     Files.writeString(temp.resolve("hosts"), "127.0.0.1:" + TestPorts.reserve() + "\n");
     Outcome.ofProcess(temp, "./reach", "configure", "--hosts=hosts", "--dir=cluster").succeeded();
     Outcome.ofProcess(temp, "./reach", "prepare").succeeded();
-    assertThat(logOfAStart()).contains(CACHED);
+    String cached = logOfAStart("-Xlog:aot=info");
+    assertThat(cached).contains(CACHED, "Using AOT-linked classes: true");
+    assertThat(cached.contains(VECTORS)).isEqualTo(Simd.ENABLED);
 
     Path jar = temp.resolve("lib/reach.jar");
     FileTime built = Files.getLastModifiedTime(jar);
     Files.setLastModifiedTime(jar, FileTime.from(built.toInstant().plusSeconds(60)));
-    assertThat(logOfAStart()).doesNotContain(CACHED);
+    String stale = logOfAStart("");
+    assertThat(stale).doesNotContain(CACHED);
+    assertThat(stale.contains(VECTORS)).isEqualTo(Simd.ENABLED);
 
     Files.setLastModifiedTime(jar, built);
     try (var cache = new RandomAccessFile(temp.resolve("lib/reach.aot").toFile(), "rw")) {
       cache.seek(cache.length() / 2);
       cache.writeBytes("damage");
     }
-    assertThat(logOfAStart()).doesNotContain(CACHED);
+    assertThat(logOfAStart("")).doesNotContain(CACHED);
   }
 
-  private String logOfAStart() throws Exception {
+  private String logOfAStart(String javaOptions) throws Exception {
     Path log = temp.resolve("log");
     Process node =
-        new ProcessBuilder("sh", "-c", "exec ./reach node cluster/nodes/*")
+        new ProcessBuilder(
+                "sh", "-c", "REACH_JAVA_OPTIONS=$0 exec ./reach node cluster/nodes/*", javaOptions)
             .directory(temp.toFile())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())

@@ -31,10 +31,7 @@ class MembersFolderIT extends WithCluster {
     nameMembersFolder("data/members");
     assertThat(up().err())
         .contains("n0 has stopped", "cannot be inside it")
-        .doesNotContain(NodeProcesses.JVM_NOTICE);
-    assertThat(node(0).resolve(NodeProcesses.LOG_NAME))
-        .content()
-        .contains(NodeProcesses.JVM_NOTICE);
+        .doesNotContain("WARNING: Using incubator modules");
 
     // Permissions do not bind root, but nobody can make a folder in a file.
     Path link = Files.createSymbolicLink(temp.resolve("link"), volume);

@@ -29,8 +29,9 @@ import reach.node.NodeFile;
 public final class NodeProcesses {
   public static final String LOG_NAME = "node.log";
 
-  /// How the JVM begins every node's log, which says nothing about the node.
-  public static final String JVM_NOTICE = "WARNING: Using incubator modules";
+  /// Lets a node add the Vector API's module. The cache fits only a JVM with the same option.
+  private static final String MODULE_ACCESS =
+      "--add-exports=java.base/jdk.internal.module=ALL-UNNAMED";
 
   private static final String MAIN_CLASS = "reach.Main";
   private static final long LOG_LIMIT_BYTES = 16 << 20;
@@ -62,12 +63,7 @@ public final class NodeProcesses {
     // The launcher sets this if `reach prepare` has made a cache.
     System.getenv().getOrDefault("REACH_CACHE_OPTIONS", "").lines().forEach(command::add);
     command.addAll(
-        List.of(
-            "--add-modules=jdk.incubator.vector",
-            "@" + JvmOptions.NAME,
-            MAIN_CLASS,
-            "node",
-            folder.toString()));
+        List.of(MODULE_ACCESS, "@" + JvmOptions.NAME, MAIN_CLASS, "node", folder.toString()));
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .directory(folder.toFile())
