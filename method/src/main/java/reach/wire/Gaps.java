@@ -8,7 +8,7 @@ public final class Gaps {
   ///
   /// @param from above 0
   public static void between(int[] values, int from, int count, int[] gaps, int start) {
-    int done = Simd.ENABLED ? VectorPacking.gaps(values, from, count, gaps, start) : 0;
+    int done = Simd.inUse() ? VectorPacking.gaps(values, from, count, gaps, start) : 0;
     for (int i = done; i < count; i++) {
       gaps[start + i] = values[from + i] - values[from + i - 1] - 1;
     }

@@ -18,7 +18,24 @@ public final class Simd {
           && option("TieredStopAtLevel") == 4
           && (ModuleLayer.boot().findModule(MODULE).isPresent() || loadModule());
 
+  /// A constant, so that a JVM with more cores compiles no test of [#heldBack].
+  private static final boolean FEW_CORES = Runtime.getRuntime().availableProcessors() <= 2;
+
+  private static volatile boolean heldBack;
+
   private Simd() {}
+
+  /// Whether this call should take a vector loop. The answer can change between two calls.
+  public static boolean inUse() {
+    return ENABLED && !(FEW_CORES && heldBack);
+  }
+
+  /// Keeps a JVM with one or two cores to the scalar loops, or lets it go. While a node starts
+  /// there, the optimiser is so busy that vector loops would stay slow for over ten seconds. See
+  /// journal/cold-jvms.md.
+  public static void holdBack(boolean hold) {
+    heldBack = hold;
+  }
 
   /// A JVM that starts with an incubating module cannot use the linked classes of its ahead-of-time
   /// cache. So a node adds the module now, as the JDK adds its agents' modules. Other commands are

@@ -92,7 +92,7 @@ public final class WireWriter {
   public boolean writePackedPart(int[] values, int count) {
     for (int from = 0; from < count; from += PACKED_BLOCK) {
       int length = Math.min(PACKED_BLOCK, count - from);
-      boolean vectors = Simd.ENABLED && length == PACKED_BLOCK;
+      boolean vectors = Simd.inUse() && length == PACKED_BLOCK;
       int bits = vectors ? VectorPacking.bitsIn(values, from) : bitsIn(values, from, length);
       if (bits < 0) {
         return false;

@@ -9,7 +9,7 @@ final class Words {
   private Words() {}
 
   static void or(int[] words, int at, int[] others, int from, int count) {
-    int done = Simd.ENABLED ? VectorWords.or(words, at, others, from, count) : 0;
+    int done = Simd.inUse() ? VectorWords.or(words, at, others, from, count) : 0;
     for (int i = done; i < count; i++) {
       words[at + i] |= others[from + i];
     }
@@ -17,7 +17,7 @@ final class Words {
 
   /// @param flip the bits to invert in each of the others
   static void and(int[] words, int at, int[] others, int from, int count, int flip) {
-    int done = Simd.ENABLED ? VectorWords.and(words, at, others, from, count, flip) : 0;
+    int done = Simd.inUse() ? VectorWords.and(words, at, others, from, count, flip) : 0;
     for (int i = done; i < count; i++) {
       words[at + i] &= others[from + i] ^ flip;
     }
@@ -25,7 +25,7 @@ final class Words {
 
   /// The bits that are set.
   static int count(int[] words, int from, int to) {
-    int done = Simd.ENABLED ? VectorWords.whole(to - from) : 0;
+    int done = Simd.inUse() ? VectorWords.whole(to - from) : 0;
     int count = done == 0 ? 0 : VectorWords.count(words, from, done);
     for (int at = from + done; at < to; at++) {
       count += Integer.bitCount(words[at]);

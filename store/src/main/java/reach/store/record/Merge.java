@@ -80,7 +80,7 @@ public enum Merge {
     // A load by segment gives sequences that hardly overlap.
     int lead = bFrom < bTo ? Records.gallop(a, aFrom, aTo, b[bFrom]) - aFrom : 0;
     System.arraycopy(a, aFrom, out, start, lead);
-    if (Simd.ENABLED) {
+    if (Simd.inUse()) {
       VectorMerge.interleave(a, aFrom + lead, aTo, b, bFrom, bTo, out, start + lead);
       return VectorMerge.combineTwins(this, out, start, end);
     }
@@ -139,7 +139,7 @@ public enum Merge {
     for (int i = fewFrom; i < fewTo; i++) {
       long record = few[i];
       long pair = record & ~signBit;
-      int copied = Simd.ENABLED ? VectorRecords.copyBelow(many, next, to, pair, out, at) : 0;
+      int copied = Simd.inUse() ? VectorRecords.copyBelow(many, next, to, pair, out, at) : 0;
       next += copied;
       at += copied;
       while (next < to && many[next] < pair) {

@@ -51,7 +51,7 @@ public final class Records {
 
   /// The same for the first `count`.
   public static long maskOf(long[] records, int count) {
-    int done = Simd.ENABLED ? VectorRecords.whole(count) : 0;
+    int done = Simd.inUse() ? VectorRecords.whole(count) : 0;
     long mask = done == 0 ? 0 : VectorRecords.maskOf(records, done);
     for (int i = done; i < count; i++) {
       mask |= records[i];
@@ -61,7 +61,7 @@ public final class Records {
 
   /// Writes the minor numbers of the first `count` records to `out` from `start`.
   public static void copyMinors(long[] records, int count, int[] out, int start) {
-    int done = Simd.ENABLED ? VectorRecords.whole(count) : 0;
+    int done = Simd.inUse() ? VectorRecords.whole(count) : 0;
     if (done > 0) {
       VectorRecords.copyMinors(records, done, out, start);
     }
