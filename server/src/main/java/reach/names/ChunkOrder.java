@@ -58,6 +58,12 @@ final class ChunkOrder {
     }
   }
 
+  /// Whether one of the prefixes begins every name.
+  boolean isCoveredBy(SortedPrefixes prefixes) {
+    int prefix = prefixes.search(name(0));
+    return prefix >= 0 && prefixes.compare(name(order.length - 1), prefix) == 0;
+  }
+
   /// For a full chunk. Visits the members that follow a name, in order, for as long as the visitor
   /// returns true.
   void visitAfter(Container members, byte[] after, IntPredicate visitor) {

@@ -209,12 +209,16 @@ final class PrefixIndex {
     for (int chunk = from / CHUNK; chunk * CHUNK < to; chunk++) {
       checkpoint.run();
       long[] bits = new long[CHUNK / Long.SIZE];
-      pass.visit(
-          chunk,
-          (_, number) -> {
-            bits[number % CHUNK / Long.SIZE] |= 1L << number;
-            return true;
-          });
+      if (pass.matchesAllOf(chunk)) {
+        Arrays.fill(bits, -1);
+      } else {
+        pass.visit(
+            chunk,
+            (_, number) -> {
+              bits[number % CHUNK / Long.SIZE] |= 1L << number;
+              return true;
+            });
+      }
       int count = 0;
       for (long word : bits) {
         count += Long.bitCount(word);
@@ -241,9 +245,18 @@ final class PrefixIndex {
       hashes = new PrefixHashes(prefixes);
     }
 
+    /// A provider's names mostly arrive together, so its prefix covers whole chunks.
+    boolean matchesAllOf(int chunk) {
+      return searches(chunk) && orderOf(chunk, () -> {}).isCoveredBy(prefixes);
+    }
+
+    private boolean searches(int chunk) {
+      return chunk < to / CHUNK && prefixes.size() <= MAX_SEARCHED_PREFIXES;
+    }
+
     /// Visits a chunk's matches, and perhaps some of them that are outside the pass.
     void visit(int chunk, ChunkOrder.Visitor visitor) {
-      if (chunk < to / CHUNK && prefixes.size() <= MAX_SEARCHED_PREFIXES) {
+      if (searches(chunk)) {
         // The caller has a checkpoint for each chunk.
         orderOf(chunk, () -> {}).match(prefixes, visitor);
         return;

@@ -98,6 +98,21 @@ class NameTableTest {
   }
 
   @Test
+  void aChunkMatchesWholeOnlyIfOnePrefixBeginsAllItsNames() {
+    int chunk = NameText.CHUNK;
+    List<String> names =
+        IntStream.range(0, 3 * chunk + 10)
+            .mapToObj(n -> (n == chunk + 7 ? "a/" : n == 2 * chunk + 7 ? "c/" : "b/") + n)
+            .toList();
+    NameTable table = FixedNames.table(names);
+
+    for (List<String> prefixes :
+        List.of(List.of("b/"), List.of("a/", "b/9"), List.of("b/0", "b/9"), List.of("c/"))) {
+      assertThat(table.withPrefixes(prefixes).toArray()).isEqualTo(matches(names, prefixes));
+    }
+  }
+
+  @Test
   void aSearchEndsWhenItsCheckpointThrows() {
     NameTable table = FixedNames.table(Samples.names(0, 3 * NameText.CHUNK));
     var checks = new AtomicInteger();

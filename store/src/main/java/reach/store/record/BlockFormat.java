@@ -53,7 +53,9 @@ public final class BlockFormat {
     int n = count - 1;
     int bits = takeGaps(records, from, n, mask);
     int k = n == 0 ? 0 : Math.max(0, (bits - n / 2) / n);
-    return vectors == null || !Simd.inUse() ? putGaps(n, k, out, start) : vectors.putGaps(gaps, n, k, out, start);
+    return vectors == null || !Simd.inUse()
+        ? putGaps(n, k, out, start)
+        : vectors.putGaps(gaps, n, k, out, start);
   }
 
   static int header(int gaps, int k, int offsetOfLengths) {
