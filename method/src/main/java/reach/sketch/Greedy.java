@@ -37,7 +37,9 @@ public final class Greedy {
   private final int[] open;
   private final float[] weights;
   private final IntComparator tieOrder;
-  private final byte[] covered;
+
+  /// A bit for each household, so that those of a usual sample fit the nearest cache.
+  private final int[] covered;
 
   /// How many picks there were when each column was last tested.
   private final int[] testedAfter;
@@ -65,7 +67,7 @@ public final class Greedy {
     open = columns.entries();
     this.weights = weights;
     this.tieOrder = tieOrder;
-    covered = new byte[households];
+    covered = new int[Math.ceilDiv(households, Integer.SIZE)];
     testedAfter = new int[columns.size()];
     nextWaiting = new int[columns.size()];
     Arrays.fill(firstWaiting, NONE);
@@ -211,7 +213,7 @@ public final class Greedy {
     for (int i = kept, end = ends[column]; i < end; i++) {
       int household = open[i];
       open[kept] = household;
-      kept += 1 - covered[household];
+      kept += (~covered[household >>> 5] >>> household) & 1;
     }
     ends[column] = kept;
   }
@@ -223,7 +225,7 @@ public final class Greedy {
     }
     int[] households = Arrays.copyOfRange(open, starts[column], ends[column]);
     for (int household : households) {
-      covered[household] = 1;
+      covered[household >>> 5] |= 1 << household;
     }
     picks.add(new Pick(column, gain(column), households));
   }
