@@ -26,9 +26,6 @@ public final class LocalSearch {
   /// Each column's households that no chosen column holds.
   private final int[] gains;
 
-  /// Room for any column's households.
-  private final int[] found;
-
   private LocalSearch(Lists columns, float[] weights, int households, IntComparator tieOrder) {
     this.columns = columns;
     this.weights = weights;
@@ -36,7 +33,6 @@ public final class LocalSearch {
     holders = new int[households];
     gains = new int[columns.size()];
     Arrays.setAll(gains, columns::length);
-    found = new int[Arrays.stream(gains).max().orElse(0)];
     rows = columns.transposed(households);
   }
 
@@ -55,59 +51,33 @@ public final class LocalSearch {
 
   private boolean pass(int[] choice) {
     boolean changed = false;
-    int[] without = new int[gains.length];
     for (int slot = 0; slot < choice.length; slot++) {
-      // Most columns stay, so none is taken out until it has lost.
-      System.arraycopy(gains, 0, without, 0, gains.length);
-      addToHolders(without, choice[slot], 1, 1);
-      int best = bestInPlaceOf(choice[slot], without);
-      if (best != choice[slot]) {
-        change(choice[slot], -1);
-        change(best, 1);
-        choice[slot] = best;
-        changed = true;
+      change(choice[slot], -1);
+      float before = weights[choice[slot]] * gains[choice[slot]];
+      float best = before;
+      for (int column = 0; column < gains.length; column++) {
+        float gain = weights[column] * gains[column];
+        if (gain > best
+            || (gain == best && best > before && tieOrder.compare(column, choice[slot]) < 0)) {
+          best = gain;
+          choice[slot] = column;
+        }
       }
+      change(choice[slot], 1);
+      changed |= best > before;
     }
     return changed;
   }
 
-  /// The column that adds most, if that is more than the chosen one does.
-  private int bestInPlaceOf(int chosen, int[] without) {
-    float before = weights[chosen] * without[chosen];
-    float best = before;
-    int winner = chosen;
-    for (int column = 0; column < without.length; column++) {
-      float gain = weights[column] * without[column];
-      if (gain > best || (gain == best && best > before && tieOrder.compare(column, winner) < 0)) {
-        best = gain;
-        winner = column;
-      }
-    }
-    return winner;
-  }
-
   /// Adds a column to the choice with a `sign` of 1, or takes it out with -1.
   private void change(int column, int sign) {
-    addToHolders(gains, column, sign > 0 ? 0 : 1, -sign);
-    for (int i = columns.start(column), end = columns.end(column); i < end; i++) {
-      holders[columns.entries()[i]] += sign;
-    }
-  }
-
-  /// For each of a column's households that `held` chosen columns hold, adds to the sum of every
-  /// column that has it.
-  private void addToHolders(int[] sums, int column, int held, int amount) {
-    int[] households = columns.entries();
-    int count = 0;
-    for (int i = columns.start(column), end = columns.end(column); i < end; i++) {
-      found[count] = households[i];
-      // It adds 1 if they are equal. A comparison would become a branch that is hard to predict.
-      count += ((holders[households[i]] ^ held) - 1) >>> 31;
-    }
-    int[] others = rows.entries();
-    for (int i = 0; i < count; i++) {
-      for (int j = rows.start(found[i]), end = rows.end(found[i]); j < end; j++) {
-        sums[others[j]] += amount;
+    for (int i = columns.start(column); i < columns.end(column); i++) {
+      int household = columns.entries()[i];
+      holders[household] += sign;
+      if (holders[household] == (sign > 0 ? 1 : 0)) {
+        for (int j = rows.start(household); j < rows.end(household); j++) {
+          gains[rows.entries()[j]] -= sign;
+        }
       }
     }
   }
