@@ -37,9 +37,7 @@ public final class Greedy {
   private final int[] open;
   private final float[] weights;
   private final IntComparator tieOrder;
-
-  /// A bit for each household, so that those of a usual sample fit the nearest cache.
-  private final int[] covered;
+  private final byte[] covered;
 
   /// How many picks there were when each column was last tested.
   private final int[] testedAfter;
@@ -67,7 +65,7 @@ public final class Greedy {
     open = columns.entries();
     this.weights = weights;
     this.tieOrder = tieOrder;
-    covered = new int[Math.ceilDiv(households, Integer.SIZE)];
+    covered = new byte[households];
     testedAfter = new int[columns.size()];
     nextWaiting = new int[columns.size()];
     Arrays.fill(firstWaiting, NONE);
@@ -213,7 +211,7 @@ public final class Greedy {
     for (int i = kept, end = ends[column]; i < end; i++) {
       int household = open[i];
       open[kept] = household;
-      kept += (~covered[household >>> 5] >>> household) & 1;
+      kept += 1 - covered[household];
     }
     ends[column] = kept;
   }
@@ -225,7 +223,7 @@ public final class Greedy {
     }
     int[] households = Arrays.copyOfRange(open, starts[column], ends[column]);
     for (int household : households) {
-      covered[household >>> 5] |= 1 << household;
+      covered[household] = 1;
     }
     picks.add(new Pick(column, gain(column), households));
   }
