@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import reach.plan.pick.Shortlist;
-import reach.sketch.Lists;
 
 /// Tells segments from their near copies, by their columns. It reads nothing.
 ///
@@ -20,14 +19,14 @@ final class Copies {
 
   private final int[][] columns;
 
-  /// For each household, how many of the columns hold it.
-  private final int[] holders;
+  /// For each household, how many of the columns hold it, up to [#MOST_HOLDERS].
+  private final byte[] holders;
 
-  /// For each household, the originals that have it in their prefixes. Each list has room for all
-  /// its holders, and is filled up to its place in `ends`.
-  private final Lists originals;
+  /// For each household, how many originals have it in their prefixes, and then those. Each list
+  /// has room for all its holders.
+  private final int[] originals;
 
-  private final int[] ends;
+  private final int[] starts;
 
   /// For each original, what its prefix shares with the one that is being tested.
   private final int[] shared;
@@ -37,10 +36,17 @@ final class Copies {
 
   private Copies(int[][] columns, int households) {
     this.columns = columns;
-    holders = new int[households];
-    Arrays.stream(columns).forEach(column -> Peeling.change(holders, column, 1));
-    originals = Lists.ofLengths(holders);
-    ends = originals.starts().clone();
+    holders = new byte[households];
+    starts = new int[households];
+    Arrays.stream(columns).forEach(column -> Peeling.change(starts, column, 1));
+    int end = 0;
+    for (int household = 0; household < households; household++) {
+      int count = starts[household];
+      holders[household] = (byte) Math.min(MOST_HOLDERS, count);
+      starts[household] = end;
+      end += count + 1;
+    }
+    originals = new int[end];
     shared = new int[columns.length];
     marks = new int[households];
   }
@@ -69,22 +75,29 @@ final class Copies {
 
   private boolean keepIfOriginal(int at) {
     int[] prefix = prefixOf(columns[at]);
-    int[] entries = originals.entries();
+    int[] counts = new int[prefix.length];
+    // These loops are as short as can be, so that many cache misses overlap.
+    for (int i = 0; i < prefix.length; i++) {
+      prefix[i] = starts[prefix[i]];
+    }
+    for (int i = 0; i < prefix.length; i++) {
+      counts[i] = originals[prefix[i]];
+    }
     IntArrayList close = new IntArrayList();
     int least = (int) ((SHARED - 0.5) * columns[at].length) + 1;
     Arrays.fill(shared, 0, at, 0);
-    for (int household : prefix) {
-      for (int i = originals.start(household), end = ends[household]; i < end; i++) {
-        if (++shared[entries[i]] == least) {
-          close.add(entries[i]);
+    for (int i = 0; i < prefix.length; i++) {
+      for (int j = prefix[i] + 1, end = j + counts[i]; j < end; j++) {
+        if (++shared[originals[j]] == least) {
+          close.add(originals[j]);
         }
       }
     }
     if (!close.isEmpty() && isCopyOfAny(at, close)) {
       return false;
     }
-    for (int household : prefix) {
-      entries[ends[household]++] = at;
+    for (int start : prefix) {
+      originals[start + ++originals[start]] = at;
     }
     return true;
   }
@@ -92,7 +105,7 @@ final class Copies {
   private int[] prefixOf(int[] column) {
     int[] byHolders = new int[MOST_HOLDERS + 1];
     for (int household : column) {
-      byHolders[Math.min(MOST_HOLDERS, holders[household])]++;
+      byHolders[holders[household]]++;
     }
     int most = 0;
     int length = 0;
@@ -102,7 +115,7 @@ final class Copies {
     int[] prefix = new int[length];
     for (int i = 0, kept = 0; kept < length; i++) {
       prefix[kept] = column[i];
-      kept += Math.min(MOST_HOLDERS, holders[column[i]]) <= most ? 1 : 0;
+      kept += (holders[column[i]] - most - 1) >>> 31;
     }
     return prefix;
   }
@@ -117,7 +130,7 @@ final class Copies {
   private boolean sharesMarked(int at, int[] other) {
     int both = 0;
     for (int household : other) {
-      both += marks[household] == at + 1 ? 1 : 0;
+      both += (at - marks[household]) >>> 31;
     }
     return both > SHARED * Math.max(columns[at].length, other.length);
   }
