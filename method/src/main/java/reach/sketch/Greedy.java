@@ -208,25 +208,7 @@ public final class Greedy {
     }
     testedAfter[column] = picks.size();
     int kept = starts[column];
-    int i = kept;
-    int end = ends[column];
-    // No read then waits to learn where an earlier write goes.
-    for (; i < end - 3; i += 4) {
-      int a = open[i];
-      int b = open[i + 1];
-      int c = open[i + 2];
-      int d = open[i + 3];
-      int afterA = kept + 1 - covered[a];
-      int afterB = afterA + 1 - covered[b];
-      int afterC = afterB + 1 - covered[c];
-      int afterD = afterC + 1 - covered[d];
-      open[kept] = a;
-      open[afterA] = b;
-      open[afterB] = c;
-      open[afterC] = d;
-      kept = afterD;
-    }
-    for (; i < end; i++) {
+    for (int i = kept, end = ends[column]; i < end; i++) {
       int household = open[i];
       open[kept] = household;
       kept += 1 - covered[household];
