@@ -56,8 +56,6 @@ public final class Greedy {
 
   private final Permit permit;
   private boolean stopped;
-  private final int[] due = new int[16];
-  private int touched;
 
   private Greedy(
       Lists columns, float[] weights, int households, IntComparator tieOrder, Permit permit) {
@@ -115,27 +113,14 @@ public final class Greedy {
   /// Tests the next bands until some column is queued, and says whether one is.
   private boolean fillQueue() {
     while (byGain.isEmpty() && queuedBand > 0) {
-      for (int next = firstWaiting[--queuedBand]; next != NONE; ) {
-        int count = 0;
-        for (; count < due.length && next != NONE; next = nextWaiting[next]) {
-          due[count++] = next;
-        }
-        for (int i = 0; i < count; i++) {
-          touch(due[i]);
-        }
-        for (int i = 0; i < count; i++) {
-          dropCovered(due[i]);
-          file(due[i]);
-        }
+      for (int column = firstWaiting[--queuedBand]; column != NONE; ) {
+        int next = nextWaiting[column];
+        dropCovered(column);
+        file(column);
+        column = next;
       }
     }
     return !byGain.isEmpty();
-  }
-
-  private void touch(int column) {
-    for (int i = starts[column], end = ends[column]; i < end; i += 16) {
-      touched += open[i];
-    }
   }
 
   /// Puts a column where its last gain belongs, unless it adds nothing.
