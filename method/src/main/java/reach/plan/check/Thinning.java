@@ -94,15 +94,11 @@ final class Thinning {
   private void sort(int from, int to) {
     context.memory.checkpoint();
     long[] keys = new long[to - from];
-    int[] crowding = new int[holders.length];
-    for (int household = 0; household < holders.length; household++) {
-      crowding[household] = CROWDING[Math.min(holders[household], CROWDING.length - 1)];
-    }
     for (int i = from; i < to; i++) {
       int[] households = list.column(places[i]);
       long sum = 0;
       for (int household : households) {
-        sum += crowding[household];
+        sum += CROWDING[Math.min(holders[household], CROWDING.length - 1)];
       }
       keys[i - from] = (sum / households.length) << Integer.SIZE | places[i];
     }
