@@ -61,7 +61,9 @@ class PlanMixTest {
     List<Plan> oversize = new ArrayList<>();
     for (long bytes : new long[] {limit / 4 * 3, limit, limit + 1, WorkLimit.MAX_BYTES}) {
       Stream.generate(() -> draw(random, limit / 2)).limit(100).forEach(plans::add);
-      oversize.add(new Plan(Fate.ENDS, new long[] {bytes / 4, bytes / 2, bytes}));
+      // An earlier step past the headroom could be refused for want of room instead.
+      long half = Math.min(bytes, limit) / 2;
+      oversize.add(new Plan(Fate.ENDS, new long[] {half / 2, half, bytes}));
       plans.add(oversize.getLast());
     }
     runAll(plans, heapMib * MIB, 8);
