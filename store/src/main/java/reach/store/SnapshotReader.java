@@ -127,6 +127,11 @@ public interface SnapshotReader extends AutoCloseable {
     return 0;
   }
 
+  /// About what share of the stored pairs cannot be in memory, from 0 to 1.
+  default double shareOnDisk() {
+    return 0;
+  }
+
   @Override
   void close();
 }

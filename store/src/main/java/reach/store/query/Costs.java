@@ -7,12 +7,13 @@ import java.util.BitSet;
 import reach.store.SnapshotReader;
 
 /// Rough nanoseconds for reading lists and rows, for choosing between them. The figures are from
-/// journal/live-reads.md.
+/// journal/live-reads.md, and those of the disk from journal/costs-on-a-disk.md. No answer depends
+/// on the choice.
 final class Costs {
   /// For looking up one list.
-  static final double LIST = 800;
+  private static final double LIST = 800;
 
-  static final double PAIR = 8;
+  private static final double PAIR = 8;
 
   /// For a segment that is asked for, even if it is empty here.
   static final double SEGMENT = 20;
@@ -21,6 +22,12 @@ final class Costs {
   static final double ROUNDS = 3;
 
   private static final double ROW = 1_200;
+
+  /// For reading a page from the disk, together with many others.
+  private static final double PAGE = 10_000;
+
+  /// A row has a page in most of the runs. Most of a list is in one.
+  private static final double PAGES_A_ROW = 4;
 
   /// For a list or row that is cached.
   private static final double CACHED_LOOK_UP = 200;
@@ -34,7 +41,8 @@ final class Costs {
   ///
   /// @param lists those that are not empty
   /// @param cached the share of those that are in the cache
-  record Extent(double lists, double pairs, double cached) {
+  /// @param lookUp the cost of finding one that is not
+  record Extent(double lists, double pairs, double cached, double lookUp) {
     static Extent of(SnapshotReader reader, int[] segments) {
       IntArrayList sample = new IntArrayList();
       IntArrayList strides = new IntArrayList();
@@ -52,12 +60,17 @@ final class Costs {
         filled += Integer.signum(sizes[i]);
         pairs += (double) strides.getInt(i) * sizes[i];
       }
-      int cached = reader.cachedLists(sample.toIntArray());
-      return new Extent(lists, pairs, Math.min(1, (double) cached / Math.max(1, filled)));
+      double cached = (double) reader.cachedLists(sample.toIntArray()) / Math.max(1, filled);
+      return new Extent(lists, pairs, Math.min(1, cached), LIST + PAGE * reader.shareOnDisk());
+    }
+
+    /// The share of the lists' pairs that costs as much to read as looking the lists up.
+    double shareWorthALookUp() {
+      return Math.min(1, lookUp * lists / (PAIR * pairs + 1));
     }
 
     double costIn(BitSet buckets) {
-      double list = cached * CACHED_LOOK_UP + (1 - cached) * LIST;
+      double list = cached * CACHED_LOOK_UP + (1 - cached) * lookUp;
       double pair = cached * CACHED_PAIR + (1 - cached) * PAIR;
       return buckets.isEmpty() ? 0 : list * lists + pair * pairs * buckets.cardinality() / BUCKETS;
     }
@@ -75,7 +88,8 @@ final class Costs {
     }
     double unread = 1 - (double) scanner.reader.cachedRows(sample) / Math.max(1, sample.length);
     double share = size * degree <= scanner.reader.cacheablePairs() ? unread / uses : unread;
-    return size * (CACHED_LOOK_UP + CACHED_PAIR * degree + share * (ROW + PAIR * degree));
+    double lookUp = ROW + PAGES_A_ROW * PAGE * scanner.reader.shareOnDisk();
+    return size * (CACHED_LOOK_UP + CACHED_PAIR * degree + share * (lookUp + PAIR * degree));
   }
 
   static boolean rowsAreCheaper(

@@ -32,6 +32,7 @@ import reach.store.PairModel;
 import reach.store.Scenario;
 import reach.store.Store;
 import reach.store.engine.LsmStore;
+import reach.store.run.OutgrownCache;
 
 class AnswersTest {
   @TempDir Path dir;
@@ -151,6 +152,25 @@ class AnswersTest {
         model.feed(store, 1);
         model.check(answers::answer, at, review);
         model.check(answers::answer, at, scenario.question(0, at));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3000, 200", "2, 300, 3000", "3, 30, 20000"})
+  void answersDoNotDependOnWhatFitsInMemory(long seed, int households, int segments)
+      throws IOException {
+    Scenario scenario = new Scenario(seed, households, segments);
+    PairModel model = scenario.changingModel(8, 4_000);
+    try (var _ = new OutgrownCache();
+        Store store = LsmStore.open(dir, "test/0")) {
+      model.feed(store, 6);
+      store.flush();
+      model.feed(store, 2);
+      for (int turn = 0; turn < 25; turn++) {
+        long at = 6 + turn % 3;
+        model.check(store, at, scenario.review());
+        model.check(store, at, scenario.question(0, at));
       }
     }
   }

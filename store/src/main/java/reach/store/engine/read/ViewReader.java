@@ -16,6 +16,7 @@ import reach.store.engine.state.View;
 import reach.store.record.Merge;
 import reach.store.record.RecordSource;
 import reach.store.record.Records;
+import reach.store.run.PageCache;
 import reach.store.table.SizeTable;
 import reach.store.table.Tables;
 import reach.store.tree.TreeName;
@@ -347,6 +348,11 @@ public final class ViewReader implements SnapshotReader {
   @Override
   public int cacheablePairs() {
     return caches.rows().maxPairsOfAReader();
+  }
+
+  @Override
+  public double shareOnDisk() {
+    return PageCache.shareOnDisk();
   }
 
   @Override
