@@ -83,5 +83,5 @@ I expected a few of these constants to be well off. Only the costs were.
 ## The new costs were taken back
 
 The constants of `24a31d0d` made the shards scan 7.2M pairs where `NearTieTest` allows 3M, and over half more on the crowd's questions in `WorkTest`. Their CPU there had not been measured, and the hard catalogs keep their limits. Raising only the cost of a list failed the same test.
-So the release has the earlier constants, and **every "now" above was measured with the later ones.** By the table of changes that gives up nothing at 200M and 7% at 2B. At 6.1B it probably brings back the 1,121 pages, which is more than 0.8.0's 996.
-A look-up is dear above all when it goes to the disk, so the next thing to try is the higher costs only for a store that has outgrown its memory.
+So the release has the earlier constants, and **every "now" above was measured with the later ones.** By the table of changes that gives up nothing at 200M and 7% at 2B. At 6.1B it probably brought back the 1,121 pages, which is more than 0.8.0's 996.
+A look-up is dear above all when it goes to the disk, so the costs now [count the disk's pages](costs-on-a-disk.md) in a store that has outgrown its memory.
