@@ -24,7 +24,7 @@ And the rows at the circle's start serve every plan, while most lists serve one.
 
 - Pieces are wider than their samples. With the same choice, a class's columns took 1 to 6 more pages a plan, or about 10 in all.
 - Near the point where both ways cost the same CPU, their pages differ tenfold, and what happens to be cached decides. Replays of the same requests gave 494 to 711 pages before, and 572 to 627 with 0.8.0.
-  Three classes made nearly all of that: `list`, `target-0.3%` and `places-500`. I did not find why the caches differ between replays, nor why 0.8.0 is more often on the better side.
+  Three classes made nearly all of that: `list`, `target-0.3%` and `places-50`. I did not find why the caches differ between replays, nor why 0.8.0 is more often on the better side.
 
 ## Options
 

@@ -168,7 +168,7 @@ class AnswersTest {
       store.flush();
       model.feed(store, 2);
       for (int turn = 0; turn < 25; turn++) {
-        long at = 6 + turn % 3;
+        long at = 6L + turn % 3;
         model.check(store, at, scenario.review());
         model.check(store, at, scenario.question(0, at));
       }

@@ -69,7 +69,7 @@ class CostsTest {
     int[] numbers = IntStream.range(0, segments).toArray();
     var lengths = new Question.Lengths(Audience.EVERYONE, numbers, Arc.whole(0));
     Reply reply = Reply.read(store.answer(new Request(1, List.of(lengths)).toBytes()));
-    assertThat(reply.tallies().getFirst().total()).isEqualTo(segments * HOUSEHOLDS);
+    assertThat(reply.tallies().getFirst().total()).isEqualTo((long) segments * HOUSEHOLDS);
     return reply.scannedPairs();
   }
 }
