@@ -33,7 +33,7 @@ Three nodes in all keep the old rule, since with one down they could mark nothin
 
 If the restarted voter really is old, a commit that no client heard of can be lost. The dead voter then halts the catalog when it returns, as with five voters.
 
-**Not modelled:** the second in which a drain or a change of voters takes a cluster out of this layout. A gateway may hear of that before the vouching nodes do. Harm would need the partition, the death and the old image to begin in that second.
+These models had fixed members, and so missed [a loss after the members change](bugs/two-voters-miss-an-added-node.md).
 
 ## A torn write
 

@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import reach.cluster.Member;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
+import reach.manifest.Layout;
 import reach.manifest.Restore;
 import reach.shard.ShardReport;
 
@@ -37,7 +38,18 @@ record Servability(Observation observation, boolean shownBefore) {
       }
       slowest = Math.min(slowest, start.getAsLong());
     }
-    return lostBlock(observation.manifest().kept().from(slowest));
+    return lostBlock(observation.manifest().kept().from(slowest)).or(this::awaitedNotice);
+  }
+
+  /// No commit could be marked; see [reach.manifest.View#toNotify].
+  private Optional<String> awaitedNotice() {
+    List<String> nodes = observation.layout().view().toNotify();
+    long answering = nodes.stream().filter(observation.answers()::containsKey).count();
+    return nodes.isEmpty() || answering >= Layout.COPIES
+        ? Optional.empty()
+        : Optional.of(
+            "the members have changed, and three of %s must hear of that first. Start them, with an empty data folder where a disk is gone."
+                .formatted(String.join(", ", nodes)));
   }
 
   private String withoutReplica(int group) {

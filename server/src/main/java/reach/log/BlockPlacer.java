@@ -66,6 +66,8 @@ record BlockPlacer(Host host, ManifestClient manifest, String method) {
 
   private List<String> storeOnce(byte[] block, Deadline deadline) {
     Layout layout = manifest.currentLayout(deadline);
+    // A commit that cannot be marked would stop plans too.
+    manifest.endNotice(deadline.atMost(Timing.ATTEMPT_TIMEOUT));
     Quorum quorum = layout.quorum(Role.LOG);
     Duration delay = LogNode.hedgeDelay(block.length);
     // In a bulk load, large blocks queue for seconds. Copying or resending them then would

@@ -263,6 +263,10 @@ public sealed interface Command {
   /// Records that Raft has taken the step of that version of the set. A repeat does nothing.
   record StepVoters(long version) implements Command {}
 
+  /// Records that three of the nodes in [View#toNotify] know of that version of the view. It does
+  /// nothing if the view has changed since. From format level 9 on.
+  record EndNotice(long viewVersion) implements Command {}
+
   /// Ends the membership of a drained node that has no vote. A repeat does nothing.
   ///
   /// @param viewVersion the view in which the sender saw another gateway run. With it, a name that

@@ -198,10 +198,12 @@ public final class Layout {
 
   /// Whether a snapshot is always marked on three nodes before an answer shows it. Three voters
   /// need that to restart one while another is down. Three nodes in all could then answer nothing
-  /// with one down, so they do without.
+  /// with one down, so they do without. So does a cluster with a drained voter, since the nodes
+  /// that a change [waits for][View#toNotify] must include some that cannot be forgotten.
   public boolean marksAnswersOnThreeNodes() {
     return view.level() >= FormatLevel.THIRD
         && voters.all().size() == 3
+        && voters.all().stream().noneMatch(voter -> isDraining(voter.name()))
         && copies(Role.LOG) == COPIES
         && active().size() > COPIES;
   }

@@ -26,6 +26,8 @@ import reach.wire.FormatLevel;
 /// @param signOn absent while it is off
 /// @param onlyTokensSince a version since which nothing but tokens has changed. Absent unless they
 ///   were the last change, and below format level 9.
+/// @param toNotify no mark counts until three of these nodes know of this view; see
+///   [reach.manifest.machine.Notices]. Absent unless the members have just changed.
 public record View(
     long version,
     List<Member> joined,
@@ -40,7 +42,8 @@ public record View(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> forgotten,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GroupSets sets,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SignOn signOn,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long onlyTokensSince) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long onlyTokensSince,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> toNotify) {
 
   /// For a cluster in which no drain has ended.
   public View(
@@ -65,10 +68,12 @@ public record View(
         List.of(),
         null,
         null,
-        null);
+        null,
+        List.of());
   }
 
   public View {
+    toNotify = List.copyOf(Objects.requireNonNullElse(toNotify, List.of()));
     forgotten = List.copyOf(Objects.requireNonNullElse(forgotten, List.of()));
     joined = List.copyOf(joined);
     draining = List.copyOf(draining);
@@ -106,6 +111,15 @@ public record View(
   /// The same version, noted as one that bars the blocks of earlier ones.
   public View barringEarlierBlocks() {
     return edited(version, draft -> draft.undrainedIn = version);
+  }
+
+  /// The same version, of which three of these nodes must hear.
+  public View notifying(List<String> nodes) {
+    return edited(version, draft -> draft.toNotify = nodes);
+  }
+
+  public View withNoneToNotify() {
+    return next(draft -> draft.toNotify = List.of());
   }
 
   public View withJoined(List<Member> changed) {
@@ -183,7 +197,8 @@ public record View(
         draft.forgotten,
         draft.sets,
         draft.signOn,
-        draft.onlyTokensSince);
+        draft.onlyTokensSince,
+        draft.toNotify);
   }
 
   /// A copy of the fields, to change some of them.
@@ -201,5 +216,6 @@ public record View(
     @Nullable GroupSets sets = sets();
     @Nullable SignOn signOn = signOn();
     @Nullable Long onlyTokensSince;
+    List<String> toNotify = toNotify();
   }
 }

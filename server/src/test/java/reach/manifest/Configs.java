@@ -32,6 +32,12 @@ public final class Configs {
         1);
   }
 
+  /// A cluster whose first nodes are voters too, each node in a domain of its own.
+  public static NodeConfig ofVotersAmong(int voters, int nodes) {
+    return of(
+        IntStream.range(0, nodes).mapToObj(i -> member(i, nodes).withVote(i < voters)).toList(), 1);
+  }
+
   private static NodeConfig of(List<Member> founders, int groups) {
     Path unused = Path.of("unused");
     var sharding = new Sharding(600, groups);

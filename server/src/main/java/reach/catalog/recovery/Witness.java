@@ -17,7 +17,8 @@ import reach.cluster.VoterSet;
 ///   that it has kept outside its data folder.
 /// @param vouches present if every commit that a client hears of is marked on three nodes, and this
 ///   node has read the catalog since it started. Its mark then covers all that it ever synced,
-///   whatever became of its disk. Absent below format level 9.
+///   whatever became of its disk. Absent below format level 9, and while the node has had
+///   [notice][reach.manifest.View#toNotify] of a view that it has not read.
 public record Witness(
     String node,
     boolean votes,
@@ -48,6 +49,11 @@ public record Witness(
   /// The same node, once it [#vouches].
   public Witness vouching() {
     return new Witness(node, votes, history, ended, seen, voters, true);
+  }
+
+  /// The same node, where its word does not count.
+  public Witness notVouching() {
+    return new Witness(node, votes, history, ended, seen, voters);
   }
 
   boolean canVouch() {

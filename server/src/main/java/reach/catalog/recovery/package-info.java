@@ -34,7 +34,9 @@
 /// repeated, although all but a new token are already in force. A snapshot is also marked before a
 /// gateway first answers from it; after 1 s the gateway syncs its own mark instead. With three
 /// voters and more nodes it needs any three nodes instead, so that two voters can tell whether they
-/// lack a commit.
+/// lack a commit. They count among the nodes that they know of, so after a change of members no
+/// mark counts until three of the earlier nodes have had [notice][reach.manifest.View#toNotify] of
+/// it.
 ///
 /// ## Disks that do not go together
 ///

@@ -15,6 +15,10 @@ public interface CommitMarker {
   /// @param candidates in order of preference
   void write(List<Member> candidates, Quorum quorum, Deadline deadline);
 
+  /// Returns once three of the candidates have synced such a mark, and will vouch for no view
+  /// before this one. Refuses if too few have by the deadline.
+  default void giveNotice(List<Member> candidates, long viewVersion, Deadline deadline) {}
+
   /// Returns once this node's own disk has such a mark.
   default void writeOwn(Deadline deadline) {}
 }

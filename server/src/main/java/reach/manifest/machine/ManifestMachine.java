@@ -631,6 +631,7 @@ public final class ManifestMachine implements StateMachine {
           change(layout.view().withVoters(layout.voters().stepped()));
         }
       }
+      case Command.EndNotice(long version) -> change(Notices.end(layout.view(), version));
       case Command.SeatVoters(VoterSet voters) -> change(VoterChanges.seating(layout, voters));
       case Command.BeginWith(var added, var gone) -> {
         if (history == null) {
@@ -714,6 +715,10 @@ public final class ManifestMachine implements StateMachine {
       case Command.RecordLoss(long lost) ->
           recordLoss(() -> change(ViewChanges.recordLoss(layout.view(), lost)));
       case Command.Fork(String id, var knownVoters) -> {
+        if (history().filter(known -> known.includes(id)).isEmpty()) {
+          // No node vouches in a history before it has read its view, and the former may be gone.
+          change(Notices.end(layout.view(), layout.view().version()));
+        }
         recordLoss(() -> history = found(id, null).fork(id, log.snapshot()));
         change(VoterChanges.outranking(layout, Objects.requireNonNullElse(knownVoters, 0L)));
       }
@@ -1036,7 +1041,7 @@ public final class ManifestMachine implements StateMachine {
 
   private void change(View view) {
     if (view.version() != layout.view().version()) {
-      layout = layout.with(view);
+      layout = Notices.next(layout, view);
       requests.fences().follow(view);
     }
   }

@@ -193,6 +193,27 @@ final class RecoveryRulesTest {
     assertThat(TwoOfThree.all(nodes)).anyMatch(TwoOfThree::joins);
   }
 
+  /// `-Drecovery.changes=5` explores more.
+  @ParameterizedTest
+  @CsvSource({"3, 0", "4, 0", "5, 1"})
+  void twoOfThreeVotersMeetEveryMarkHoweverTheMembersHaveChanged(int founders, int fewer) {
+    int changes = Integer.getInteger("recovery.changes", 4) - fewer;
+    var result = MemberChangeModel.explore(founders, changes, MemberChangeModel.Flaw.NONE);
+
+    System.out.printf("%d founders, %d changes: %s%n", founders, changes, result);
+    assertThat(result.loss()).isNull();
+    assertThat(result.joinsAfterAChange()).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void theCheckOfChangedMembersFailsWithoutAnyOneRule(MemberChangeModel.Flaw flaw) {
+    var result = MemberChangeModel.explore(4, 2, flaw);
+
+    System.out.printf("%s: %s%n", flaw, result);
+    assertThat(result.loss()).isNotNull();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"MAKE_NO_PROMISE", "ARE_NOT_READ"})
   void theCheckOfOldDisksFailsWithoutAnyOnePartOfTheMarks(Marks marks) {

@@ -1,12 +1,17 @@
 package reach.catalog.recovery.history;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.catalog.recovery.CommitMarks;
 import reach.catalog.recovery.Witness;
@@ -36,7 +41,13 @@ public final class CommitMarkQuery implements CommitMarks {
   record Request(long term) {}
 
   /// @param mayBeOld whether the node has lost its latest mark, and gives an earlier one
-  record Reply(Witness witness, long promised, boolean mayBeOld, Membership membership) {}
+  /// @param vouchesAmong the members of the view that it [vouches][Witness#vouches] for, if any
+  record Reply(
+      Witness witness,
+      long promised,
+      boolean mayBeOld,
+      Membership membership,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Membership vouchesAmong) {}
 
   private final Host host;
   private final Broadcast broadcast;
@@ -87,10 +98,29 @@ public final class CommitMarkQuery implements CommitMarks {
     } while (!asked.equals(membership));
 
     return new Summary(
-        answers.values().stream().map(Reply::witness).toList(),
+        witnesses(answers.values(), own().history(), membership, host.config().founders()),
         answers.values().stream().mapToLong(Reply::promised).max().orElse(0),
         awaited().stream().map(Member::name).toList(),
         silent().stream().map(Member::name).toList());
+  }
+
+  /// Every mark that counts is on three of the nodes that are active in the newest view that any
+  /// node vouches for, unless three of those have had a notice and do not vouch. So no node's word
+  /// counts unless all of those are asked, and missed if they are silent.
+  static List<Witness> witnesses(
+      Collection<Reply> replies, String history, Membership asked, List<Member> founders) {
+    Predicate<Reply> vouches =
+        reply -> reply.vouchesAmong() != null && reply.witness().history().equals(history);
+    boolean askedAll =
+        replies.stream()
+            .filter(vouches)
+            .flatMap(reply -> Stream.ofNullable(reply.vouchesAmong()))
+            .max(Comparator.comparingLong(Membership::version))
+            .filter(newest -> asked.active(founders).containsAll(newest.active(founders)))
+            .isPresent();
+    return replies.stream()
+        .map(each -> askedAll && vouches.test(each) ? each.witness() : each.witness().notVouching())
+        .toList();
   }
 
   /// Has the eras of these new histories do without the nodes that are silent now.

@@ -5,7 +5,10 @@ import static java.util.Comparator.comparing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.catalog.LogPosition;
@@ -13,6 +16,7 @@ import reach.catalog.recovery.Witness;
 import reach.cluster.Member;
 import reach.cluster.Quorum;
 import reach.cluster.Role;
+import reach.manifest.Layout;
 import reach.manifest.View;
 import reach.manifest.client.CommitMarker;
 import reach.manifest.client.ManifestClient;
@@ -29,6 +33,12 @@ final class CommitMarkService implements AutoCloseable {
   /// A [LogPosition] in, and nothing out once it is on the log node's disk.
   static final String WRITE = "history.write-mark";
 
+  /// As [#WRITE], with a [Notice] in. From format level 9 on.
+  static final String NOTIFY = "history.notify";
+
+  /// See [reach.manifest.View#toNotify].
+  record Notice(LogPosition seen, long viewVersion) {}
+
   /// How many nodes that do not vote should sync each mark, where there are that many.
   private static final int OUTSIDE_COPIES = 2;
 
@@ -44,10 +54,14 @@ final class CommitMarkService implements AutoCloseable {
   private final Loop copying;
 
   /// Apart from both, since it waits for the catalog.
-  private final Loop reading;
+  private final Loop marking;
 
   private volatile Membership membership;
-  private volatile boolean vouches;
+
+  /// The newest view that a [Notice] has named. A node that restarts reads a newer one still.
+  private final AtomicLong notifiedOf = new AtomicLong();
+
+  private volatile Supplier<Optional<Layout>> readLayout = Optional::empty;
   private volatile boolean copiesOutside;
   private volatile Supplier<List<Member>> active;
 
@@ -66,43 +80,47 @@ final class CommitMarkService implements AutoCloseable {
     copying = new Loop(host.scheduler(), "outside-mark");
     membership = files.readMembership();
     saving = new Loop(host.scheduler(), "commit-mark");
-    reading = new Loop(host.scheduler(), "vouch");
+    marking = new Loop(host.scheduler(), "early-marks");
   }
 
   /// @param roles the transport of the node's roles
   void start(Transport roles, ManifestClient manifest) {
     roles.serve(WRITE, this::sync);
+    roles.serve(NOTIFY, this::takeNotice);
     host.transport().serve(CommitMarkQuery.METHOD, this::promise);
     active = () -> manifest.layout().active();
+    readLayout = manifest::layoutSinceStart;
     marks.beforeNewEra(manifest::noteNewEra);
     saving.start(() -> save(manifest));
     copying.start(() -> copiesOutside ? outside.update(marks) : Timing.CHECK_PERIOD);
-    reading.start(() -> keepUp(manifest));
+    marking.start(() -> keepUp(manifest));
   }
 
   /// See [Witness#vouches].
   boolean vouches() {
-    return vouches;
+    return vouchesAmong() != null;
+  }
+
+  private @Nullable Membership vouchesAmong() {
+    return readLayout
+        .get()
+        .filter(Layout::marksAnswersOnThreeNodes)
+        .filter(layout -> layout.view().version() >= notifiedOf.get())
+        .map(layout -> Membership.of(layout.view()))
+        .orElse(null);
   }
 
   private Duration keepUp(ManifestClient manifest) {
-    if (!manifest.layout().marksAnswersOnThreeNodes()) {
-      vouches = false;
-      return Timing.CHECK_PERIOD;
-    }
-    boolean answers = host.config().self().has(Role.GATEWAY);
-    if (answers || !vouches) {
-      Deadline deadline = host.scheduler().after(Timing.QUICK_TIMEOUT);
-      try {
-        long snapshot = manifest.head(deadline).snapshot();
-        vouches = manifest.layout().marksAnswersOnThreeNodes();
-        if (answers) {
-          // Now, so that this snapshot can still be shown when fewer than three nodes are left.
-          manifest.markAnswered(snapshot, deadline);
-        }
-      } catch (Refusal _) {
-        // The next turn tries again.
+    try {
+      if (host.voters().includesSelf()) {
+        manifest.endNotice(host.scheduler().after(Timing.ATTEMPT_TIMEOUT));
       }
+      if (host.config().self().has(Role.GATEWAY) && manifest.layout().marksAnswersOnThreeNodes()) {
+        // Now, so that this snapshot can still be shown when fewer than three nodes are left.
+        var _ = manifest.markedSnapshot(host.scheduler().after(Timing.QUICK_TIMEOUT));
+      }
+    } catch (Refusal _) {
+      // The next turn tries again.
     }
     return Timing.UPKEEP_PERIOD;
   }
@@ -147,6 +165,13 @@ final class CommitMarkService implements AutoCloseable {
         byte[] seen = Versioned.write(marks.mark().seen());
         var call = new Hedger.Call(WRITE, seen, Timing.DISK_HEDGE_DELAY, deadline);
         writeOutside(hedger, hedger.callQuorum(candidates, quorum, call), seen, deadline);
+      }
+
+      @Override
+      public void giveNotice(List<Member> candidates, long viewVersion, Deadline deadline) {
+        byte[] notice = Versioned.write(new Notice(marks.mark().seen(), viewVersion));
+        var call = new Hedger.Call(NOTIFY, notice, Timing.DISK_HEDGE_DELAY, deadline);
+        var _ = hedger.callQuorum(candidates, Quorum.ofAny(Layout.COPIES), call);
       }
 
       @Override
@@ -205,11 +230,21 @@ final class CommitMarkService implements AutoCloseable {
     return new byte[0];
   }
 
+  private byte[] takeNotice(byte[] request, Deadline deadline) {
+    Notice notice = Versioned.read(request, Notice.class);
+    // In this order, a voter that reads the mark either finds the notice or has it refused.
+    notifiedOf.accumulateAndGet(notice.viewVersion(), Math::max);
+    marks.sync(notice.seen(), deadline);
+    return new byte[0];
+  }
+
   private byte[] promise(byte[] request, Deadline deadline) {
     long term = Versioned.read(request, CommitMarkQuery.Request.class).term();
     long promised = marks.promise(term, deadline).promised();
+    // Read first, so that the mark covers that view.
+    Membership among = vouchesAmong();
     return Versioned.write(
-        new CommitMarkQuery.Reply(witness.get(), promised, marks.mayBeOld(), membership));
+        new CommitMarkQuery.Reply(witness.get(), promised, marks.mayBeOld(), membership, among));
   }
 
   private Duration save(ManifestClient manifest) throws IOException {
@@ -233,6 +268,6 @@ final class CommitMarkService implements AutoCloseable {
   public void close() {
     saving.close();
     copying.close();
-    reading.close();
+    marking.close();
   }
 }

@@ -41,7 +41,7 @@ record Membership(
         later.viewVersion);
   }
 
-  private long version() {
+  long version() {
     return viewVersion == null ? 0 : viewVersion;
   }
 

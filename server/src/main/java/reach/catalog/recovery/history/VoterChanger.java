@@ -26,7 +26,7 @@ import reach.runtime.Versioned;
 ///
 /// 1. Most voters from before the step and from after it, and a quorum of log nodes, store the
 ///    [VoterSet]. So no voter that restarts can miss it; see
-///    [reach.catalog.recovery.RecoveryProtocol].
+///    [reach.catalog.recovery.RecoveryProtocol]. Any [notice][reach.manifest.View#toNotify] ends.
 /// 2. Raft takes the step.
 /// 3. [Command.StepVoters] records that.
 public final class VoterChanger implements Loop.Step {
@@ -75,7 +75,10 @@ public final class VoterChanger implements Loop.Step {
     Set<String> stored = news.tell(layout.members(), set);
     toldVersion = host.voters().get().version();
     nextTelling = host.scheduler().after(Timing.IDLE_PERIOD);
-    boolean enough = set.mostAreAmong(stored) && layout.hasQuorum(Role.LOG, stored::contains);
+    boolean enough =
+        set.mostAreAmong(stored)
+            && layout.hasQuorum(Role.LOG, stored::contains)
+            && layout.view().toNotify().isEmpty();
     if (set.changing().isPresent()
         && voter.takeStep(set, () -> machine.layout().voters().equals(set), enough)
         && record(set)) {

@@ -34,15 +34,19 @@ import reach.cluster.NodeConfig;
 import reach.cluster.Quorum;
 import reach.cluster.Role;
 import reach.cluster.VoterSet;
+import reach.manifest.Command;
 import reach.manifest.Configs;
+import reach.manifest.Envelope;
 import reach.manifest.client.CommitMarker;
 import reach.manifest.client.ManifestClient;
+import reach.manifest.machine.ManifestMachine;
 import reach.names.MemoryCatalog;
 import reach.rpc.LocalNetwork;
 import reach.rpc.Refusals;
 import reach.rpc.Transport;
 import reach.runtime.Host;
 import reach.runtime.Versioned;
+import reach.wire.FormatLevel;
 
 final class CommitMarkTest {
   private static final long NEXT_ERA = 5L << 20;
@@ -110,6 +114,47 @@ final class CommitMarkTest {
 
     var restarted = new CommitMarkStore(host, new RecoveryFiles(FlagFiles.folder(host.config())));
     assertThat(restarted.follow(NEW_ERA)).isFalse();
+  }
+
+  @Test
+  void aNodeThatHasHadNoticeOfAViewVouchesOnlyOnceItHasReadIt() {
+    NodeConfig four = Configs.ofVotersAmong(3, 4);
+    var machine = new ManifestMachine(four);
+    machine.apply(
+        Versioned.write(new Envelope(0, new Command.Found("history", null, FormatLevel.THIRD))));
+    Member self = four.founders().getLast();
+    Host host =
+        Host.of(
+            host(four.founders().reversed()).config(),
+            network.join(self.rpc()),
+            new SimpleMeterRegistry());
+    var manifest =
+        new ManifestClient(four, new MemoryCatalog(machine::apply), host.hedger(), (_, _, _) -> {});
+    Transport caller = host(0).transport();
+
+    try (var service = new CommitMarkService(host, () -> Reports.BLANK, new AddedNodes(host))) {
+      service.start(host.transport(), manifest);
+      assertThat(service.vouches()).isFalse();
+      long next = manifest.currentLayout(soon()).view().version() + 1;
+      assertThat(service.vouches()).isTrue();
+
+      byte[] notice = Versioned.write(new CommitMarkService.Notice(ENTRY, next));
+      Refusals.await(caller.call(self.rpc(), CommitMarkService.NOTIFY, notice, soon()));
+      assertThat(service.vouches()).isFalse();
+
+      Member added = Configs.member(4, 5);
+      var _ = manifest.submit(new Command.Boot(added, null), soon());
+      assertThat(service.vouches()).isTrue();
+      byte[] query = Versioned.write(new CommitMarkQuery.Request(NEXT_ERA));
+      byte[] reply = Refusals.await(caller.call(self.rpc(), CommitMarkQuery.METHOD, query, soon()));
+      assertThat(Versioned.read(reply, CommitMarkQuery.Reply.class).vouchesAmong())
+          .isEqualTo(new Membership(List.of(added), List.of(), next));
+
+      assertThatThrownBy(
+              () ->
+                  Refusals.await(caller.call(self.rpc(), CommitMarkService.NOTIFY, notice, soon())))
+          .hasMessageContaining("beginning a new era");
+    }
   }
 
   @Test
@@ -402,7 +447,7 @@ final class CommitMarkTest {
   private void answer(Member node, LogPosition seen, Membership membership) {
     byte[] reply =
         Versioned.write(
-            new CommitMarkQuery.Reply(witness(node, seen), NEXT_ERA, false, membership));
+            new CommitMarkQuery.Reply(witness(node, seen), NEXT_ERA, false, membership, null));
     network.join(node.rpc()).serve(CommitMarkQuery.METHOD, (_, _) -> reply);
   }
 
