@@ -77,4 +77,26 @@ So the goal of 10 and 15 s is missed, and batches pay 5 s. What remains is a cha
 
 The index saves 5 core-s, but the gateway then only waits for the replicas. After that the 20 cold plans share its core with the compilers. Why the second run's took twice as long was not found.
 
-**Not built.** A shard node opens its replicas only once the catalog answers, which put 2 to 10 s on the path here. Checking the signed jar that reads certificates takes about 0.7 s of every start. The compilers still take a third of a start.
+**Not built.** Checking the signed jar that reads certificates takes about 0.7 s of every start. The compilers still take a third of a start.
+
+## Overlapping the steps
+
+A shard node opened its stores only once the catalog answered. It now opens them meanwhile, within the heap's limit. Such a store is no replica yet: it is asked about, and then used, rebuilt or closed, exactly as one that was opened later.
+`OpeningOrderTest` shows the overlap. It was not timed by itself, and gains at most the voters' lead over the shard nodes, which was 3 s below and 20 s on 500 machines.
+
+A gateway, a shard node, and a voter with the log had a core each, on a busy machine. There were 30M wide pairs and 39M more names under one prefix, which every plan excluded. 20 planners and 50,000 changes a second ran through a kill of all three.
+The runs were in the order of their numbers. Nothing was refused.
+
+| seconds from the kill | runs | the replica answers | longest wait of a plan |
+|---|---|---|---|
+| before, with no cache | 2, 6 | 20, 16 | 40.0, 42.9 |
+| early stores, and [the cache](cold-jvms.md#the-cache-with-linked-classes-and-profiles) | 4 | 12 | 42.7, with a profiler attached |
+| and a [warm-up of the vector loops](cold-jvms.md#vector-loops-on-one-core) | 1, 3 | 16, 21 | 29.7, 46.4 |
+| in its place, no vectors | 5 | 12 | 31.7 |
+| **scalar loops at first, and whole chunks of names matched at once** | 7, 8, 9 | 9, 10, 15 | 25.7, 23.2, **30.8** |
+
+**So the 30 s are met in two runs of three.** The last came after three minutes of changes, and the others after about one. The gateway's core is full from the first plan on, and a quarter of it goes to the optimiser.
+
+- A prefix was matched name by name, which took about a second for these 39M. A chunk whose first and last names have it now matches whole. That helps only where a prefix's names arrived together.
+- When the shard node turned to its vector loops under load, plans slowed for about 8 s. It was the only replica, so no hedge could help.
+- Merges and the scrub take about 1 s of the shard node's core just as its replica opens. Putting them off was not tried.

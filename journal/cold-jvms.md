@@ -69,4 +69,54 @@ Only the last pair is comparable. There it halves the first p99, to about twice 
 | the seven flags | 14.2, 10.4 | 28.3, 21.1 |
 | the cache | 10.9, 10.0 | 20.6, 19.1 |
 
-It saves a quarter. But making it took 50 core-s and 100 MB, and it fits only one build on one JDK, so a release cannot ship it. It is still not used.
+It saves a quarter. But making it took 50 core-s and 100 MB, and it fits only one build on one JDK, so a release cannot ship it. It was not used then.
+
+## The cache, with linked classes and profiles
+
+[A fault run](fault-runs-0.9.0.md) failed on a plan that began just after every node had started. We sampled such starts with the harness's load: 8 nodes and 48 planners on 6 cores.
+
+| share of the cores | while replicas open and the first plans run | the next 10 s |
+|---|---|---|
+| the two compilers | 37% | 43% |
+| vector loops that were not optimised yet, with their page faults | 14% | 2% |
+| replaying the stores' logs, nearly all of it in those loops | 8% | 0 |
+| the kernel clearing new pages, in any thread | 15% | 6% |
+
+Scrubs, applying the backlog and copies of sizes each took under 3%, so nothing that could wait was worth putting off.
+
+**Three things had kept the cache from helping.**
+
+- No fault run had one, since only `reach prepare` made it. Now `reach build` does too, in about 150 core-s and 130 MB. Building on the way to another command still does not, nor does a first `up`, which would take a minute longer.
+- Its training asked four plans, too few to leave a profile. `Practice` asks 400, and as many counts.
+- A JVM that starts with an incubating module drops the cache's linked classes. A node now adds the Vector API's module once it runs, through the JDK's internal `Modules.loadModule`. Where that fails, it keeps to the scalar loops, and its first line in the log says which it has. A merge took 239 ms this way, 250 with the option and 450 without vectors.
+
+Every node was killed twelve times in a row, and came back with the settings below, in this order. The data grew throughout and the machine's load was about 100, so only neighbours compare, and roughly.
+
+| seconds from the kill | the first plan | `up` returns | plans in the next 8 s | longest wait of those begun in its first 3 s |
+|---|---|---|---|---|
+| **linked, with profiles** | 17.0 | 22.2 | 786 | 1.5 |
+| no cache | 21.6 | 29.8 | 459 | 2.3 |
+| profiles, not linked | 18.9 | 26.4 | 592 | 1.8 |
+| no cache, no vectors | 19.6 | 25.6 | 383 | 4.0 |
+| linked, no profiles | 16.7 | 26.1 | 380 | 2.4 |
+| no cache | 27.9 | 36.0 | 496 | 2.0 |
+| **linked, with profiles** | 19.6 | 32.2 | 609 | 2.7 |
+| that, with no vectors | 14.3 | 22.1 | 475 | 3.1 |
+| that, with vectors and no huge pages | 19.3 | 31.2 | 340 | 4.5 |
+| profiles, not linked | 21.1 | 29.0 | 385 | 3.2 |
+| **linked, with profiles** | 21.4 | 30.5 | 419 | 2.5 |
+| no cache | 27.1 | 35.8 | 431 | 2.3 |
+
+So the first plan comes 5 to 8 s sooner. **The longest waits just after `up` are no shorter,** as that moment now comes earlier in the JVMs' lives, and the optimiser still takes three tenths of the cores then. The cache's effect on a long-warm node was not measured.
+
+## Vector loops on one core
+
+On one core a shard node's optimiser is so busy that the vector loops stayed slow through the whole replay, and again for 12 s of the first reads, where they took three quarters of the queries' time.
+[The runs with 40M names](catching-up.md#overlapping-the-steps) have the figures.
+
+| option | result |
+|---|---|
+| Run the loops on made-up data from the start (`bd7a5b71`) | Lost. It takes 1.4 to 1.9 s in an idle JVM. In a starting node it took over 3 core-s from the replay, and still waited for the optimiser. |
+| **Scalar loops for the first 90 to 180 s, with one or two cores** | Kept. The time is random, so that a group's replicas do not change together. Reads and loads go without the vectors' gain for that long, and the node is slow for some seconds when it changes. |
+| The same with more cores | Not done. The two rows above with no vectors recovered sooner, but then had longer waits. |
+| Send a growing share of calls to the vector loops | Not built. Both twins would stay in every hot caller. |

@@ -60,7 +60,7 @@ So sixteen gaps are cut from one load, and added up in four steps. A block that 
 - Until the loops are compiled they are far slower than scalar ones. A new process took 0.2 to 0.3 s more CPU for its first 20 plans, and 0.5 s more for its first changes.
 - After that, applying took the same time within the 0.1 s that was measured. Flushes and merges took 1% to 18% less.
 - Only x86 with AVX2 uses the vectors. NEON has no gather or compression, and SVE was not at hand to measure. Nothing was run on ARM.
-- The JVM prints a warning about the module, and has no option to hide it. So only nodes get the module. To time it in `reach density`, add `--add-modules=jdk.incubator.vector` to `REACH_JAVA_OPTIONS`.
+- The JVM prints a warning if it starts with the module, so only nodes get it, [once they run](cold-jvms.md#the-cache-with-linked-classes-and-profiles). To time it in `reach density`, add `--add-modules=jdk.incubator.vector` to `REACH_JAVA_OPTIONS`.
 
 ## What lost
 

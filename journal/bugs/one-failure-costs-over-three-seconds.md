@@ -33,6 +33,7 @@ The harness's limit is 3 s over the p99 of calls that fit between faults. Those 
 | Skipping the tries where `Ceiling` shows that no choice is far better | Not built. Its 2.5% and a plan's overfit would leave almost none of the promised 5%. |
 | Compiler threads at a lower priority; JVMs sized for two cores; no profiles of branches | With no fault, seed 124's first plans took up to 16.3, 13.7 and 14.0 s, against 14.9. With the first, the shards' queries used twice the CPU and were no quicker. |
 | Two compiler threads; delaying profiled code while the optimiser is busy | No gain, but these two trials shared their cores. |
+| An [ahead-of-time cache](../cold-jvms.md#the-cache-with-linked-classes-and-profiles) with linked classes and the planner's profiles | Kept. After every node was killed, the first plan came 5 to 8 s sooner. The longest waits just after the recovery were no shorter: 1.5 to 2.7 s, against 2.0 to 2.3. |
 | Passing waiting plans to an idle gateway | Not built. In seed 1's last failure neither was idle: their median waits were 2.0 and 3.7 s. It cannot help while a gateway is the node that is out, and would let a paused gateway hold up the other's planners. |
 
 **What is left.** Compiling takes about two fifths of the cores in seed 124, much of it for calls between nodes, which the rehearsal did not make. Following and flushing 216 replicas takes much of the rest.
