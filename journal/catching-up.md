@@ -95,7 +95,7 @@ The runs were in the order of their numbers. Nothing was refused.
 | in its place, no vectors | 5 | 12 | 31.7 |
 | **scalar loops at first, and whole chunks of names matched at once** | 7, 8, 9 | 9, 10, 15 | 25.7, 23.2, **30.8** |
 
-**So the 30 s are met in two runs of three.** The last came after three minutes of changes, and the others after about one. The gateway's core is full from the first plan on, and a quarter of it goes to the optimiser.
+**So the 30 s are met in two runs of three.** In the last, the same steps took longer from the very start of the JVMs, so the machine was probably busier. The gateway's core is full from the first plan on, and a quarter of it goes to the optimiser.
 
 - A prefix was matched name by name, which took about a second for these 39M. A chunk whose first and last names have it now matches whole. That helps only where a prefix's names arrived together.
 - When the shard node turned to its vector loops under load, plans slowed for about 8 s. It was the only replica, so no hedge could help.

@@ -108,6 +108,7 @@ Every node was killed twelve times in a row, and came back with the settings bel
 | no cache | 27.1 | 35.8 | 431 | 2.3 |
 
 So the first plan comes 5 to 8 s sooner. **The longest waits just after `up` are no shorter,** as that moment now comes earlier in the JVMs' lives, and the optimiser still takes three tenths of the cores then. The cache's effect on a long-warm node was not measured.
+A fault run of 3 minutes on those cores, with seed 7303, one kill and two power losses of every node, kept every promise. The kill cost 4.24 s against a limit of 4.85.
 
 ## Vector loops on one core
 
