@@ -37,4 +37,31 @@ class BenchIT {
     assertThat(status).isZero();
     assertThat(cluster).doesNotExist();
   }
+
+  @Test
+  void timesPlansAtSnapshotsThatTheClusterHas(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    String dir = "--dir=" + folder.resolve("cluster");
+    try {
+      reach(folder, "up", dir, "--nodes=3", "--shards=6", "--port=" + TestPorts.reserve());
+      reach(folder, "bench", dir, "--pairs=200k", "--load-rows=20000", "--phases=load");
+      assertThat(reach(folder, "bench", "paths", dir, "--pairs=200k", "--only=pinned"))
+          .containsPattern("plan pinned halfway back +\\d");
+    } finally {
+      reach(folder, "down", dir);
+    }
+  }
+
+  private static String reach(Path folder, String... arguments)
+      throws IOException, InterruptedException {
+    Path log = Files.createTempFile(folder, "log", "");
+    List<String> words = new ArrayList<>(List.of("./reach"));
+    words.addAll(List.of(arguments));
+    Process process =
+        new ProcessBuilder(words).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    int status = process.waitFor();
+    String output = Files.readString(log);
+    assertThat(status).as(output).isZero();
+    return output;
+  }
 }

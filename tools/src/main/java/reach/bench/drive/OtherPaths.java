@@ -74,7 +74,7 @@ public final class OtherPaths {
       routes.add(new Route("batch of " + rows, _ -> batch(size)));
     }
     routes.add(pinned("plan pinned before those", first));
-    routes.add(pinned("plan pinned halfway back", Math.ceilDiv(first, 2)));
+    routes.add(pinned("plan pinned halfway back", Math.ceilDiv(oldestPin(first) + first, 2)));
     routes.add(new Route("rollout and first plan", this::rollout));
     return routes;
   }
@@ -100,6 +100,25 @@ public final class OtherPaths {
   private Route pinned(String name, long snapshot) {
     When when = new When(snapshot, null, TIMEOUT_MS);
     return new Route(name, trial -> plan(trial, 300, null, false, when));
+  }
+
+  /// Searches, since a cluster's numbers begin at a random one and its old snapshots expire.
+  private long oldestPin(long newest) {
+    long gone = 0;
+    long kept = newest;
+    while (kept - gone > 1) {
+      long middle = (gone + kept) >>> 1;
+      try {
+        plan(0, 1, null, false, new When(middle, null, TIMEOUT_MS)).run();
+        kept = middle;
+      } catch (Refusal refusal) {
+        if (refusal.reason() != Reason.SNAPSHOT_EXPIRED) {
+          throw refusal;
+        }
+        gone = middle;
+      }
+    }
+    return kept;
   }
 
   private Runnable batch(int rows) {
