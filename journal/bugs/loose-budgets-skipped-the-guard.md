@@ -10,9 +10,11 @@
 
 **Test.** `BudgetTest.planFindsAFamilyThatStartsCheaplyThoughItsBudgetBarsNothing`.
 
-## What is left
+## What that left
 
-Rivals of over 3.6M pairs are read whole only if an ordinary plan among them shows a family, and that plan ignores prices too. With the default settings, the same catalog is solved with 250, 2,500 or 6,000 look-alikes of 5M to 6M pairs, but gets 74% with 20,000.
-With scaled-down bounds, 4 of 612 random plans were still under 95%, and the worst had 74%. The same four got as much before the change that shortened priced searches. One had all its rivals read whole, and its cause was not found. It is a [known issue](../../docs/known-issues.md).
+Rivals of over 3.6M pairs were read whole only if an ordinary plan among them showed a family, and that plan ignores prices too. With the default settings, the same catalog was solved with 250, 2,500 or 6,000 look-alikes of 5M to 6M pairs, but got 74% with 20,000.
+With scaled-down bounds, 4 of 612 random plans were still under 95%, and the worst had 74%. The same four got as much before the change that shortened priced searches. One had all its rivals read whole, and its cause was not found.
 
 Two remedies were not built. Reading up to 16M pairs for every contested plan only moves the limit, and [takes seconds](priced-ties-took-49-seconds.md). An ordinary plan that starts with a priced run's first pick would follow only one of the ten runs.
+
+Such plans now [follow all the yardstick's runs](../priced-follower.md). The test is `BudgetTest.planFindsThatFamilyAmong20000RivalsWithTheDefaultSettings`, which got 75%.

@@ -298,14 +298,65 @@ class BudgetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the yardstick's own runs on all the rivals would find it",
-      withExceptions = AssertionError.class)
   void planFindsAFamilyThatStartsCheaplyAmongRivalsTooDearToRead() throws IOException {
     expectTheFamilyOfOneCheapPart(
         /* size= */ 200,
         /* likes= */ 1_000,
         (lab, request) -> lab.score(request, 1, Ask.SMALL_BUDGETS));
+  }
+
+  @Test
+  void planFindsThatFamilyAmong20000RivalsWithTheDefaultSettings() throws IOException {
+    expectTheFamilyOfOneCheapPart(/* size= */ 250, /* likes= */ 20_000, PricedLab::score);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No sample shows the family, and following the yardstick cannot be afforded",
+      withExceptions = AssertionError.class)
+  void planFindsAFamilyThatStartsCheaplyAmongRivalsTooDearToFollow() throws IOException {
+    expectTheFamilyOfOneCheapPart(
+        /* size= */ 200,
+        /* likes= */ 1_000,
+        (lab, request) -> lab.score(request, 1, Ask.SMALL_BUDGETS.withoutTrials()));
+  }
+
+  /// The first part leads only at low worths. The yardstick tries those since the giant, which no
+  /// plan can afford, bars the higher ones.
+  @ParameterizedTest
+  @EnumSource
+  void planFindsAFamilyAtTheWorthsToWhichAGiantSendsTheYardstick(Billing billing)
+      throws IOException {
+    var random = new SplittableRandom(5);
+    int[] homes = data.fresh(12 * 300);
+    data.add("m/start@100", Arrays.copyOf(homes, 150));
+    for (int i = 1; i < 12; i++) {
+      data.add("m/part/" + i + "@1000", Arrays.copyOfRange(homes, 300 * i, 300 * (i + 1)));
+    }
+    for (int i = 0; i < 2_000; i++) {
+      data.add(
+          "m/like/" + i + "@1000", random.ints(0, homes.length).distinct().limit(301).toArray());
+    }
+    data.add("m/giant@1300", data.fresh(8_000)).add("m/dear@20000", data.fresh(9));
+    PlanRequest request = within(4_000, billing, plan(11).from("m/"));
+    inLab(lab -> lab.score(request, 1, Ask.SMALL_BUDGETS).expectThePromise("the plan"));
+  }
+
+  /// A pick that wins a tie may leave its region's others so little that no picks overlap.
+  @Test
+  void planMindsTiesThatSendItsLaterPicksElsewhere() throws IOException {
+    long seed = 46;
+    var catalog = new TieCatalog(seed, 150_000);
+    PairSource source = catalog.data.source();
+    try (Lab plain = new Lab(source, dir)) {
+      PricedLab lab = PricedLab.of(plain, source, Card.WIDE, seed);
+      double full = lab.plan(within(1e9, Billing.HIGHEST, catalog.ask)).cost().doubleValue();
+      for (double share : List.of(0.9, 0.95, 1.0)) {
+        PlanRequest request = within(share * full, Billing.HIGHEST, catalog.ask);
+        lab.score(request, seed, ScaledBoundsTest.scaled(Ask.seeded(seed), 8))
+            .expectThePromise("a share of " + share);
+      }
+    }
   }
 
   /// The look-alikes lead by one household, so only a greedy that weighs prices starts on the

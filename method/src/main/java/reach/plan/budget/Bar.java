@@ -1,5 +1,7 @@
 package reach.plan.budget;
 
+import java.util.List;
+
 /// What a segment must pass to be worth one of some slots.
 ///
 /// @param worth of a household, which may be infinite
@@ -24,6 +26,16 @@ record Bar(double worth, double score, double money, int slots, double shared) {
   double leastSize(int price) {
     double least = score / (1 - price / worth);
     return price < worth && least * price <= money ? least : Double.POSITIVE_INFINITY;
+  }
+
+  /// Whether a segment of this size is large enough for one of some bars.
+  static boolean isPassed(List<Bar> bars, double size, int price) {
+    for (Bar bar : bars) {
+      if (size > bar.score && size > bar.leastSize(price)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /// With room for what the next sample may show.

@@ -179,7 +179,7 @@ final class BudgetPlanner {
       boolean level =
           plain.isPresent() && (double) made.bill().reach() >= (1 - BEHIND) * draft.reach();
       if (!(level && guarded) && made.bill().high() / NEARLY_FITS < tariff.budget()) {
-        draft = with(made.outcome(), draft);
+        draft = with(made.outcome().picks(), draft);
       }
       // Each of the yardstick's worths breaks ties in its own way, whatever the budget.
       if (level && (guarded || !isContested(draft))) {
@@ -223,35 +223,60 @@ final class BudgetPlanner {
   }
 
   /// Where tied picks overlap, a lead of one household may start the yardstick on a family of
-  /// segments that do not. Only running it on the rivals' whole columns settles that. If those are
-  /// dear, the ordinary planner first plans among the rivals, since its challenge looks for
-  /// families. The columns are then read if it found one.
+  /// segments that do not. Only its own runs settle that: on the rivals' whole columns if those are
+  /// cheap, and otherwise with a [PricedFollower].
   private PricedDraft guarded(PricedDraft draft) {
     if (guarded || !isContested(draft)) {
       return draft;
     }
     guarded = true;
+    Giants giants = scout.giants(draft);
+    List<Bar> bars = draft.everyBar(giants);
+    int[] kept = SegmentLists.join(draft.search().contenders(), undercutters);
+    Optional<int[]> few =
+        scout.allRivals(bars, draft.list().sample.open(), 1, AFFORDABLE * budgets.cheapPairs());
+    if (few.isPresent()) {
+      return onWholeColumns(draft, few.get(), giants);
+    }
+    return switch (PricedFollower.follow(
+        context, fitter, draft, giants, scout.largeRivals(bars), kept)) {
+      case PricedFollower.Settled(PricedDraft best) -> best;
+      case PricedFollower.Unsettled(int[] picks) ->
+          unfollowed(picks.length == 0 ? draft : with(picks, draft), giants);
+    };
+  }
+
+  private PricedDraft onWholeColumns(PricedDraft draft, int[] rivals, Giants giants) {
+    PricedDraft whole =
+        draw(SegmentLists.join(draft.search().contenders(), rivals), 1, draft.list());
+    thorough = true;
+    // Ties mislead the ceiling, so no worth is too far to matter.
+    var _ = whole.search().yardstickRuns(giants);
+    return withOnly(draft.picks(), whole);
+  }
+
+  /// Where following is too dear, the ordinary planner plans among the rivals, since its challenge
+  /// looks for families. The columns are then read if it found one.
+  private PricedDraft unfollowed(PricedDraft draft, Giants giants) {
     List<Bar> bars = draft.lowerBars();
     double households = draft.list().sample.open();
     Optional<int[]> all = scout.allRivals(bars, households, 1, AFFORDABLE * budgets.cheapPairs());
-    PricedDraft best = draft;
-    if (all.isEmpty()) {
-      Outcome plan = ordinary(scout.pool(draft.bars(), Tariff.MAX_PRICE), draft);
-      best = with(plan, draft);
-      double spread = best.spreadOf(plan.picks());
-      double own = draft.spreadOf(draft.picks());
-      if (spread <= FAMILY * Math.min(1, own)) {
-        return best;
-      }
-      all = scout.allRivals(bars, households, 1, budgets.heldPairs());
-      if (all.isEmpty()) {
-        return amongTooMany(draft, best, plan.picks(), /* lacksFamily= */ spread > FAMILY * own);
-      }
+    if (all.isPresent()) {
+      return onWholeColumns(draft, all.get(), giants);
     }
-    thorough = true;
-    PricedDraft whole =
-        draw(SegmentLists.join(best.search().contenders(), all.get()), 1, best.list());
-    return withOnly(best.picks(), whole);
+    Outcome plan = ordinary(scout.pool(draft.bars(), Tariff.MAX_PRICE), draft);
+    PricedDraft best = with(plan.picks(), draft);
+    double spread = best.spreadOf(plan.picks());
+    double own = draft.spreadOf(draft.picks());
+    if (spread <= FAMILY * Math.min(1, own)) {
+      return best;
+    }
+    return scout
+        .allRivals(bars, households, 1, budgets.heldPairs())
+        .map(rivals -> onWholeColumns(best, rivals, giants))
+        .orElseGet(
+            () ->
+                amongTooMany(draft, best, plan.picks(), /* lacksFamily= */ spread > FAMILY * own));
   }
 
   /// Settles ties among rivals whose whole columns do not fit. It reads only the likeliest: the
@@ -299,24 +324,27 @@ final class BudgetPlanner {
   }
 
   /// A household that two picks hold is paid for once, so an overlap loses only its score. Where
-  /// single picks are much of the budget, the money that it saves may buy nothing.
+  /// single picks are much of the budget, the money that it saves may buy nothing. Elsewhere, what
+  /// the draft lacks of its ceiling adds to that loss.
   private boolean isContested(PricedDraft draft) {
     Run run = draft.search().best();
     boolean lumpy = draft.search().leavesMuch();
     double score = lumpy ? 1 : 1 - run.cost() / run.gain() / draft.bars().getFirst().worth();
+    double gap = lumpy ? 0 : draft.search().gap();
     return (lumpy || draft.search().fills(problem.slots()))
         && room(draft) > AT_STAKE
-        && score * Guard.stake(context, draft.list().followSegments(draft.picks())) > AT_STAKE;
+        && score * Guard.wholeStake(context, draft.list().followSegments(draft.picks())) + gap
+            > AT_STAKE;
   }
 
-  /// A draft whose list also has an ordinary plan's picks, or only those if that is better.
-  private PricedDraft with(Outcome plan, PricedDraft draft) {
+  /// A draft whose list also has another plan's picks, or only those if that is better.
+  private PricedDraft with(int[] picks, PricedDraft draft) {
     Shortlist list = draft.list();
     PricedDraft joined =
-        list.unlisted(plan.picks()).length == 0
+        list.unlisted(picks).length == 0
             ? draft
-            : draw(SegmentLists.join(list.segments, plan.picks()), list.sample.rate(), list);
-    return withOnly(plan.picks(), joined);
+            : draw(SegmentLists.join(list.segments, picks), list.sample.rate(), list);
+    return withOnly(picks, joined);
   }
 
   /// A draft, or one on only some of its list if that reaches more.

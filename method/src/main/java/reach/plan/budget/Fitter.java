@@ -7,6 +7,7 @@ import reach.plan.Bill;
 import reach.plan.Context;
 import reach.plan.CostCounter;
 import reach.plan.SegmentLists;
+import reach.plan.Tariff;
 import reach.plan.pick.Shortlist;
 
 /// Fits a draft to the budget. A sample misjudges the cost, so the picks are counted on other
@@ -48,13 +49,25 @@ final class Fitter {
     budget = counter.tariff().budget();
   }
 
+  Tariff tariff() {
+    return counter.tariff();
+  }
+
+  Worths worths() {
+    return worths;
+  }
+
+  PricedGreedy greedy(Shortlist list) {
+    return new PricedGreedy(context, counter.tariff(), list, exactGains, new int[0]);
+  }
+
   /// What the included segments leave of the budget.
   double money() {
     return (double) (budget - included.cost());
   }
 
   /// What they leave of the yardstick's, which may be less than nothing.
-  private double yardstick() {
+  double yardstick() {
     return WorthSearch.YARDSTICK * (double) budget - (double) included.cost();
   }
 
@@ -81,7 +94,7 @@ final class Fitter {
     var search = new WorthSearch(greedy, worths, money(), yardstick(), guess);
     if (thorough) {
       // A small pool and its included segments may each have that many pairs.
-      search.addYardstick(yardstick(), list.pairs() > 2L * context.budgets.cheapPairs());
+      search.addYardstick(list.pairs() > 2L * context.budgets.cheapPairs());
     }
     return new PricedDraft(list, greedy, search, included, context.problem.slots());
   }

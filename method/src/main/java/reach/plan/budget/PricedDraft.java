@@ -2,6 +2,7 @@ package reach.plan.budget;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import reach.plan.Bill;
 import reach.plan.SegmentLists;
 import reach.plan.pick.Shortlist;
@@ -67,6 +68,32 @@ record PricedDraft(
   /// The same, with room for what the next sample may show.
   List<Bar> lowerBars() {
     return bars().stream().map(Bar::lowered).toList();
+  }
+
+  /// The same, with those of all the yardstick's runs. One pick of any of them may start a family.
+  List<Bar> everyBar(Giants giants) {
+    return Stream.concat(
+            lowerBars().stream(),
+            search.yardstickRuns(giants).stream()
+                .map(Run::worth)
+                .filter(this::mindsTies)
+                .map(this::barAt))
+        .toList();
+  }
+
+  /// Whether ties may decide what the yardstick's run at a worth reaches.
+  boolean mindsTies(double worth) {
+    return !search.spendsEarly(worth, slots);
+  }
+
+  /// The lowered bar of the yardstick's run at a worth.
+  Bar barAt(double worth) {
+    return search.yardstickBar(worth, slots, NEGLIGIBLE * reach()).lowered();
+  }
+
+  /// About how many pairs the whole columns of some listed segments have.
+  double pairsOf(int[] segments) {
+    return (double) list.only(segments).pairs() / list.sample.rate();
   }
 
   /// What some listed segments cover, over what as many unrelated ones of their sizes would.

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import reach.api.Billing;
 import reach.plan.Context;
 import reach.plan.Memory;
@@ -50,6 +51,11 @@ final class PricedGreedy {
     State copy() {
       return new State(paid.clone(), gains.clone(), rebilled.clone());
     }
+  }
+
+  interface Quotes {
+    /// @param rebilled as in [State]
+    void take(int segment, int gain, long rebilled);
   }
 
   private final Context context;
@@ -101,11 +107,7 @@ final class PricedGreedy {
     prices = tariff.pricesOf(segments);
     int households = list.sample.numbered();
     // These rows take the room of the sketch's replies, but are still held when the next is read.
-    context.memory.holdAtLeast(
-        Memory.Use.PRICED,
-        Integer.BYTES * list.pairs()
-            + (long) BYTES_PER_COLUMN * segments.length
-            + (long) BYTES_PER_HOUSEHOLD * households);
+    context.memory.holdAtLeast(Memory.Use.PRICED, bytesFor(list));
     rows = rowsOf(list);
     afterIncluded =
         new State(new int[households], new int[segments.length], new long[segments.length]);
@@ -125,6 +127,13 @@ final class PricedGreedy {
     for (int segment : list.only(favoured).segments) {
       favours[list.placeOf(segment)] = FAVOUR;
     }
+  }
+
+  /// What it holds beside a list's own columns.
+  static long bytesFor(Shortlist list) {
+    return Integer.BYTES * list.pairs()
+        + (long) BYTES_PER_COLUMN * list.size()
+        + (long) BYTES_PER_HOUSEHOLD * list.sample.numbered();
   }
 
   private double weightOf(int column, long exactGain) {
@@ -215,6 +224,21 @@ final class PricedGreedy {
   Run runLeniently(double worth, double money, boolean barredByAny) {
     context.memory.checkpoint();
     return new Picker(worth, money * list.sample.rate(), barredByAny, /* lenient= */ true).run();
+  }
+
+  /// The yardstick's run from some first picks on, while its steps are wanted.
+  ///
+  /// @param quotes is told what each segment that the run could pick would then add
+  Run runWhile(double worth, double money, int[] first, Predicate<Run.Step> wanted, Quotes quotes) {
+    context.memory.checkpoint();
+    var picker =
+        new Picker(
+            worth, money * list.sample.rate(), /* barredByAny= */ true, /* lenient= */ false);
+    Run run = picker.run(first, wanted);
+    for (int column = 0; column < picker.end; column++) {
+      quotes.take(list.segments[column], picker.state.gains[column], picker.state.rebilled[column]);
+    }
+    return run;
   }
 
   /// Picks a column, and updates those before `end`.
@@ -312,14 +336,29 @@ final class PricedGreedy {
     }
 
     Run run() {
+      return run(new int[0], _ -> true);
+    }
+
+    Run run(int[] first, Predicate<Run.Step> wanted) {
       double rate = list.sample.rate();
       List<Run.Step> picks = new ArrayList<>();
       Run.Start unbarred = new Run.Start(0, 0, 0);
       double gain = 0;
       double score = 0;
-      for (int column; picks.size() < context.problem.slots() && (column = next()) >= 0; ) {
+      while (picks.size() < context.problem.slots()) {
+        boolean given = picks.size() < first.length;
+        int column = given ? list.placeOf(first[picks.size()]) : next();
+        if (column < 0) {
+          break;
+        }
         double added = weights[column] * state.gains[column];
-        picks.add(new Run.Step(list.segments[column], added / rate, prices[column]));
+        var step =
+            new Run.Step(
+                list.segments[column], added / rate, prices[column], cost(state, column) / rate);
+        if (!given && !wanted.test(step)) {
+          break;
+        }
+        picks.add(step);
         score = score(column);
         gain += added;
         spent += cost(state, column);

@@ -20,7 +20,15 @@ record Run(
     boolean barred,
     Start unbarred) {
 
-  record Step(int segment, double gain, int price) {}
+  /// The steps after this share of its gain can start nothing that matters.
+  private static final double MOST_STEPS = 0.95;
+
+  /// @param cost what it adds to that of the earlier steps
+  record Step(int segment, double gain, int price, double cost) {
+    double score(double worth) {
+      return gain - cost / worth;
+    }
+  }
 
   /// A run's first picks.
   record Start(int picks, double gain, double cost) {}
@@ -39,6 +47,17 @@ record Run(
     return steps.size() < slots
         ? 0
         : steps.stream().mapToDouble(step -> step.gain * (1 - step.price / worth)).min().orElse(0);
+  }
+
+  /// The least score of its steps but the last few, or 0 if it has none.
+  double lateScore() {
+    double least = steps.isEmpty() ? 0 : Double.POSITIVE_INFINITY;
+    double sum = 0;
+    for (int i = 0; i < steps.size() && sum < MOST_STEPS * gain; i++) {
+      least = Math.min(least, steps.get(i).score(worth));
+      sum += steps.get(i).gain;
+    }
+    return least;
   }
 
   /// About what a sample of its households is worth for the cost, beside one of a single price.

@@ -21,6 +21,7 @@ import reach.plan.Tariff;
 import reach.plan.pick.Sampler;
 import reach.plan.pick.Shortlist;
 import reach.question.Audience;
+import reach.sketch.Arc;
 
 /// Names the segments for a plan's shortlists: from sizes and prices, or from a *screen*, which is
 /// a sample of rows cut to the *rivals*. Those are the segments that are large and cheap enough to
@@ -146,6 +147,21 @@ final class Scout {
       }
     }
     return gains;
+  }
+
+  /// Those of the pool's largest segments that cost too much, judging by a draft's households.
+  Giants giants(PricedDraft draft) {
+    double money = fitter.yardstick();
+    int[] dear =
+        Arrays.stream(problem.pool().largest())
+            .filter(segment -> context.sizeAtMost(segment) * tariff.prices().of(segment) > money)
+            .toArray();
+    Audience open = problem.audience().without(problem.include());
+    Arc arc = open.isEveryone() ? context.circle : draft.list().sample.arc();
+    long[] held =
+        open.isEveryone() ? context.sizes(dear) : context.source.lengths(open, dear, arc).get();
+    return new Giants(List.of(), money, problem.slots())
+        .with(tariff.pricesOf(dear), place -> (double) held[place] / arc.rate());
   }
 
   /// The noted rivals up to a price, as a pool of their own.
@@ -302,6 +318,31 @@ final class Scout {
             bar.worth(), OVERLAPPING * offers.forecast(bar, bands.worths(), households).worth());
     return SegmentLists.join(
         choose(offers, List.of(bar.withWorth(worth)), breadth), choose(offers, bars, 1 / 3.0));
+  }
+
+  /// The rivals, without those that the pool's own sizes rule out, as a new set.
+  RoaringBitmap largeRivals(List<Bar> bars) {
+    Candidates pool = problem.pool();
+    Prices prices = tariff.prices();
+    RoaringBitmap all = rivals(bars);
+    // A segment that is none of the pool's leaders can pass only up to this price.
+    double dearest =
+        bars.stream()
+            .filter(bar -> bar.score() < (double) pool.cutoff())
+            .mapToDouble(bar -> bar.worth() * (1 - bar.score() / (double) pool.cutoff()))
+            .max()
+            .orElse(-1);
+    RoaringBitmap large =
+        dearest < 0
+            ? new RoaringBitmap()
+            : prices.atMost((int) Math.min(dearest, Tariff.MAX_PRICE), all);
+    for (int leader : pool.leaders()) {
+      if (all.contains(leader)
+          && Bar.isPassed(bars, (double) pool.sizeBound(leader), prices.of(leader))) {
+        large.add(leader);
+      }
+    }
+    return large;
   }
 
   private RoaringBitmap rivals(List<Bar> bars) {

@@ -2,7 +2,9 @@ package reach.plan.budget;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import reach.plan.SegmentLists;
@@ -15,8 +17,6 @@ import reach.plan.SegmentLists;
 final class WorthSearch {
   /// The share of the budget that the yardstick gets.
   static final double YARDSTICK = 0.98;
-
-  private static final int BISECTIONS = 10;
 
   /// The search ends once the best run is within this share of the ceiling.
   private static final double GAP = 0.005;
@@ -65,9 +65,13 @@ final class WorthSearch {
   /// Slots are still of use to a run that the budget stops with this share of them filled.
   private static final double NEARLY_FULL = 0.9;
 
+  /// A run that has spent this share of its money has little more to buy.
+  private static final double SPENT = 0.95;
+
   private final PricedGreedy greedy;
   private final Worths worths;
   private final double money;
+  private final double yardstick;
   private double ceiling;
   private Run best;
 
@@ -76,6 +80,9 @@ final class WorthSearch {
 
   /// The yardstick's runs that it made last.
   private final List<Run> followed = new ArrayList<>();
+
+  /// All of the yardstick's that it has made, by their worths.
+  private final Map<Double, Run> made = new HashMap<>();
 
   /// The barred run of least worth, or `below` if none was barred.
   private Run above;
@@ -90,6 +97,7 @@ final class WorthSearch {
     this.greedy = greedy;
     this.worths = worths;
     this.money = money;
+    this.yardstick = yardstick;
     long start = greedy.work();
     best = greedy.run(guess, money, /* barredByAny= */ false);
     above = best;
@@ -106,7 +114,7 @@ final class WorthSearch {
     fitsLate = late > LATE * best.gain();
     boolean isDear = greedy.work() - start > MORE_WORK;
     boolean sure = isSure() || (isDear && !fitsLate && !leavesMuch());
-    followYardstick(yardstick, sure ? start + SPARE_WORK : greedy.work() + allowance());
+    followYardstick(sure ? start + SPARE_WORK : greedy.work() + allowance());
     long until = sure ? start + SPARE_WORK : greedy.work() + MORE_WORK;
     double least = Math.min(above.worth(), worths.middle());
     for (int i = 0; i < MORE_WORTHS && (greedy.work() < until || (i == 0 && isLoose())); i++) {
@@ -179,6 +187,11 @@ final class WorthSearch {
     return best.gain() >= (1 - GAP) * ceiling;
   }
 
+  /// The share of the ceiling that the best run lacks.
+  double gap() {
+    return Math.max(0, 1 - best.gain() / ceiling);
+  }
+
   /// Whether a luckier run may reach enough more to matter.
   boolean leavesMuch() {
     return best.gain() < (1 - DEAR_GAP) * ceiling;
@@ -198,9 +211,9 @@ final class WorthSearch {
   /// @param most their money
   Run lenient(double most) {
     long until = greedy.work() + allowance();
-    Stream<Run> made =
+    Stream<Run> some =
         Stream.concat(Stream.of(best), isSure() ? Stream.empty() : followed.stream());
-    return Stream.concat(made.map(Run::worth), Stream.of(Double.POSITIVE_INFINITY))
+    return Stream.concat(some.map(Run::worth), Stream.of(Double.POSITIVE_INFINITY))
         .distinct()
         .filter(worth -> worth == best.worth() || greedy.work() < until)
         .map(worth -> greedy.runLeniently(worth, most, /* barredByAny= */ false))
@@ -209,14 +222,11 @@ final class WorthSearch {
   }
 
   /// Makes the yardstick's own runs, until greedy has done so much work in all.
-  ///
-  /// @param most the yardstick's money
-  private void followYardstick(double most, long until) {
+  private void followYardstick(long until) {
     Worths left = worths;
     followed.clear();
-    for (int i = 0; i <= BISECTIONS && greedy.work() < until; i++) {
-      Run run =
-          run(i == 0 ? Double.POSITIVE_INFINITY : left.middle(), most, /* barredByAny= */ true);
+    for (int i = 0; i <= Worths.BISECTIONS && greedy.work() < until; i++) {
+      Run run = yardstickAt(i == 0 ? Double.POSITIVE_INFINITY : left.middle());
       followed.add(run);
       left = i == 0 ? left : left.next(run.barred());
     }
@@ -224,17 +234,47 @@ final class WorthSearch {
 
   /// Makes all the yardstick's runs that may count. On a long list whose best run is near the
   /// ceiling, those at far worths are not made, as it is plain which way they send the bisection.
-  void addYardstick(double most, boolean isLong) {
+  void addYardstick(boolean isLong) {
     if (!isLong || !isSure() || Double.isInfinite(worth())) {
-      followYardstick(most, Long.MAX_VALUE);
+      followYardstick(Long.MAX_VALUE);
       return;
     }
     Worths left = worths;
-    for (int i = 0; i < BISECTIONS; i++) {
+    for (int i = 0; i < Worths.BISECTIONS; i++) {
       double worth = left.middle();
       boolean far = isFar(worth, worth());
-      left = left.next(far ? worth > worth() : run(worth, most, /* barredByAny= */ true).barred());
+      left = left.next(far ? worth > worth() : yardstickAt(worth).barred());
     }
+  }
+
+  /// The yardstick's run at a worth, which is made only once.
+  Run yardstickAt(double worth) {
+    return made.computeIfAbsent(worth, _ -> run(worth, yardstick, /* barredByAny= */ true));
+  }
+
+  /// Makes all the yardstick's runs, as if some giants were on the list too.
+  List<Run> yardstickRuns(Giants giants) {
+    return worths
+        .tried(worth -> yardstickAt(worth).barred() || giants.bar(yardstickAt(worth)))
+        .stream()
+        .map(this::yardstickAt)
+        .toList();
+  }
+
+  /// Whether the yardstick's run at a worth spends its money with half of the slots spare. An
+  /// overlap then costs it no reach, unless single picks are much of the budget.
+  boolean spendsEarly(double worth, int slots) {
+    Run run = yardstickAt(worth);
+    double spent = run.steps().stream().limit(slots / 2).mapToDouble(Run.Step::cost).sum();
+    return run.barred() && spent > SPENT * yardstick && !leavesMuch();
+  }
+
+  /// What a segment must pass to be picked by one of those runs, before its last steps.
+  ///
+  /// @param negligible households that all the slots together may miss
+  Bar yardstickBar(double worth, int slots, double negligible) {
+    return new Bar(
+        worth, Math.max(yardstickAt(worth).lateScore(), negligible / slots), money, slots);
   }
 
   Run best() {

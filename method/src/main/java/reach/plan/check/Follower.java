@@ -28,19 +28,10 @@ import reach.question.Segments;
 /// gives a whole plan, exactly counted, that may replace the first. What it asks depends on the
 /// snapshot alone. See journal/one-follower.md.
 public final class Follower {
-  /// It gives up after this many times [reach.plan.Budgets#cheapPairs], or so many legs.
-  private static final double MOST_COST = 800;
-
-  private static final int MOST_LEGS = 40;
-
   private static final int USUAL_LEGS = 3;
 
   /// Up to so many picks are often greedy's own, so the first count checks them.
   private static final int FEW_PICKS = 32;
-
-  /// The first sprint costs this many times [reach.plan.Budgets#cheapPairs], and each later one
-  /// twice the last.
-  private static final double FIRST_SPRINT = 5;
 
   /// The largest sprint should hold this many plans' households. Otherwise a [Race] costs less.
   private static final int SPRINT_PLANS = 8;
@@ -48,10 +39,6 @@ public final class Follower {
   /// A beaten plan gets all of greedy's reach if the first count costs under this many times
   /// [reach.plan.Budgets#cheapPairs].
   private static final double CHEAP_COST = 50;
-
-  /// Each leg may read all the contenders' lists again, so the first sprint also costs at least
-  /// this part of that.
-  private static final double OF_THE_SUMS = 1 / 6.0;
 
   /// Candidates under the cutoff are not followed, and the bound takes it for greedy's gain at each
   /// later step. It is as high as it can be if that adds only this share to the plan's reach.
@@ -75,6 +62,7 @@ public final class Follower {
   private final Outcome first;
   private final Supplier<Outcome> counted;
   private final double degree;
+  private final Allowance allowance;
 
   /// Greedy's steps so far.
   private final List<Entry> taken = new ArrayList<>();
@@ -82,12 +70,11 @@ public final class Follower {
   /// The steps of the best draft that fills every slot.
   private List<Entry> bestSteps = List.of();
 
-  private double spent;
-
   /// @param degree a guess at the length of the rows that greedy covers
   public Follower(Context context, Outcome plan, double degree) {
     this.context = context;
     this.degree = degree;
+    allowance = new Allowance(context);
     problem = context.problem;
     order = Contenders.order(problem.byName());
     first = plan;
@@ -121,7 +108,7 @@ public final class Follower {
     double cheap = context.budgets.cheapPairs();
     if (problem.slots() <= FEW_PICKS
         || SPRINT_PLANS * reach > Sprint.mostPairs(context)
-        || cost > MOST_COST * cheap) {
+        || cost > Allowance.MOST_COST * cheap) {
       return plan;
     }
     return new Follower(context, plan, problem.meanDegree())
@@ -174,7 +161,7 @@ public final class Follower {
   /// The best plan that it knows, once that has a share of greedy's reach or the work is spent.
   public Outcome follow(double share) {
     long cutoff = cutoffOf(problem, first);
-    spent = Gains.costToOpen(problem, cutoff, degree);
+    allowance.spend(Gains.costToOpen(problem, cutoff, degree));
     int[] picks = SegmentLists.without(first.picks(), problem.include());
     int[] guess = picks.length <= FEW_PICKS ? picks : new int[0];
     Gains gains = new Gains(context, open(), cutoff, degree, guess);
@@ -182,10 +169,7 @@ public final class Follower {
     if (!taken.isEmpty() && isShown(share, gains, Long.MAX_VALUE)) {
       return best();
     }
-    double budget =
-        Math.max(
-            FIRST_SPRINT * context.budgets.cheapPairs(),
-            OF_THE_SUMS * gains.costToCover((double) first.counts().reach()));
+    double budget = allowance.firstSprint(gains.costToCover((double) first.counts().reach()));
     for (int legs = 1; ; legs++, budget *= 2) {
       Gains.Leaders racers = gains.leaders(Math.min(budget, Sprint.mostPairs(context)));
       List<Entry> draft = sprint(racers);
@@ -203,11 +187,11 @@ public final class Follower {
       if (left() == 0 || next == 0) {
         return better(Race.greedy(context, counted.get(), taken));
       }
-      if (isShown(wanted, gains, next) || legs == MOST_LEGS) {
+      if (isShown(wanted, gains, next) || legs == Allowance.MOST_LEGS) {
         return best();
       }
       if (racers.entries().size() < gains.size()) {
-        if (!affords(gains.costToCover((double) sum(sure)))) {
+        if (!allowance.affords(gains.costToCover((double) sum(sure)))) {
           return best();
         }
         gains.cover(before.within(segmentsOf(sure)), (double) sum(sure));
@@ -216,7 +200,7 @@ public final class Follower {
         }
       } else {
         cutoff = Math.max(0, (long) (LOWER_CUTOFF * (double) cutoff) - FEW_HOUSEHOLDS);
-        if (!affords(
+        if (!allowance.affords(
             Gains.costToOpen(problem, cutoff, degree) + gains.costToCover((double) sum(taken)))) {
           return best();
         }
@@ -232,17 +216,12 @@ public final class Follower {
       // Only the best contender is ever too large to hold, and its gain is known.
       return racers;
     }
-    spent += (double) sum(racers) + Race.LIST_COST * racers.size();
+    allowance.spend(Allowance.costOfColumns((double) sum(racers), racers.size()));
     Sprint.Result draft = new Sprint(context, racers).draft(open(), left());
     long more =
         Gains.mostOf(problem.slots(), draft.gainsLeft(), leaders.outsider().gain(), Long.MAX_VALUE);
     context.ceiling.limitBest((double) (covered() + sum(draft.picks()) + more));
     return draft.picks();
-  }
-
-  private boolean affords(double cost) {
-    spent += cost + Race.costOfTarget(context);
-    return spent <= MOST_COST * context.budgets.cheapPairs();
   }
 
   /// Lowers the ceilings, and says whether the best plan has a share of greedy's.

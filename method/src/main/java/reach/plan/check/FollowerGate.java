@@ -16,7 +16,7 @@ import reach.sketch.Arc;
 /// Decides by counted work whether a plan that only ties put in doubt can afford a [Follower]. It
 /// can if its contenders are few, or if they are a crowd of like segments whose rows are not too
 /// long. For one plan.
-final class FollowerGate {
+public final class FollowerGate {
   /// A crowd is *vast* if it has a segment for so many of [Budgets#cheapPairs].
   private static final double PAIRS_PER_SEGMENT = 12;
 
@@ -59,6 +59,13 @@ final class FollowerGate {
     pool = problem.pool();
     ownPicks = SegmentLists.without(plan.picks(), problem.include());
     limit = (double) context.budgets.trialPairs();
+  }
+
+  /// Whether contenders may be followed, if one count of them and the sums for one plan cost so
+  /// many pairs.
+  public static boolean admits(Context context, double cost) {
+    double limit = (double) context.budgets.trialPairs();
+    return Race.costOfTarget(context) < TARGET_PAIRS * limit && cost < CROWD_PAIRS * limit;
   }
 
   /// The length of a covered household's row, or nothing if the plan is too dear to follow.

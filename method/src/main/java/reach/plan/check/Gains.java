@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import reach.plan.Best;
 import reach.plan.Candidates;
@@ -27,9 +26,6 @@ final class Gains {
   /// More would not fit a plan's memory beside a sprint.
   private static final int MOST_CONTENDERS = 12_000_000;
 
-  /// Listing and ranking a contender costs about as much as this many pairs.
-  private static final double CONTENDER_COST = 20;
-
   /// One sprint holds all the contenders if they cost this many times
   /// [reach.plan.Budgets#cheapPairs]. Their sizes then need no count.
   private static final double LAST_SPRINT = 24;
@@ -47,8 +43,7 @@ final class Gains {
   private final Context context;
   private final Problem problem;
 
-  /// Of a row that the groups sum.
-  private final double degree;
+  private final Sums sums;
 
   /// Ascending.
   private int[] segments;
@@ -65,7 +60,7 @@ final class Gains {
   Gains(Context context, Audience open, long cutoff, double degree, int[] guess) {
     this.context = context;
     this.cutoff = cutoff;
-    this.degree = degree;
+    sums = new Sums(context, degree);
     problem = context.problem;
     Candidates pool = problem.pool();
     Optional<int[]> large = pool.largerThan((double) cutoff);
@@ -75,21 +70,24 @@ final class Gains {
             : SampledContenders.above(context, cutoff);
     context.memory.hold(Memory.Use.RACE, BYTES_EACH * countOf(pool, named));
     segments = named.orElseGet(() -> pool.all().toArray());
-    gains = new int[segments.length];
     boolean narrow = 2 * problem.targetBound() < (double) problem.population();
     double sprint = (narrow ? LAST_SPRINT_OF_FEW : 1) * lastSprint(context);
     boolean few = large.isPresent() && costOfLists(pool, large) <= sprint;
     if (few || startsFromSizes(problem)) {
-      add(1, some -> large.isPresent() ? context.sizes(some) : context.source.sizes(some).get());
+      gains =
+          sums.inPages(
+              segments,
+              some -> large.isPresent() ? context.sizes(some) : context.source.sizes(some).get());
       dropPoor();
       if (!few && !open.isEveryone()) {
         cover(Audience.EVERYONE.within(open.noneOf()), closedHouseholds(problem));
       }
     } else if (guess.length > 0
         && (guess.length + 1L) * (guess.length + segments.length) <= Question.Shares.MAX_LABELS) {
+      gains = new int[segments.length];
       countAlong(open, guess);
     } else {
-      add(1, some -> sums(open, problem.guessHouseholds(), some));
+      gains = sums.of(open, problem.guessHouseholds(), segments);
       dropPoor();
     }
   }
@@ -99,7 +97,7 @@ final class Gains {
     int[] others = SegmentLists.without(segments, guess);
     var question = new Question.Shares(open, guess, others, context.circle);
     int[] racers = SegmentLists.join(guess, others);
-    double cost = costOfSums(problem.guessHouseholds(), racers);
+    double cost = sums.costAtGroups(problem.guessHouseholds(), racers);
     long[] shares = Race.ask(context, question, cost, /* background= */ false);
     long[] left = new long[racers.length];
     for (int label = 0; label < shares.length; label++) {
@@ -134,7 +132,7 @@ final class Gains {
     }
     double rows = startsFromSizes(problem) ? closedHouseholds(problem) : problem.guessHouseholds();
     return Math.min(rows * (Race.ROW_COST + degree), costOfLists(problem.pool(), large))
-        + CONTENDER_COST * (double) countOf(problem.pool(), large);
+        + Sums.CONTENDER_COST * (double) countOf(problem.pool(), large);
   }
 
   private static long countOf(Candidates pool, Optional<int[]> some) {
@@ -167,38 +165,16 @@ final class Gains {
     return Math.min(Sprint.mostPairs(context), LAST_SPRINT * context.budgets.cheapPairs());
   }
 
-  /// What [#cover] costs for about so many households. The groups read their rows or the
-  /// contenders' lists, whichever is less work.
+  /// What [#cover] costs for about so many households.
   double costToCover(double households) {
-    return costOfSums(households, segments) + CONTENDER_COST * segments.length;
-  }
-
-  private double costOfSums(double households, int[] some) {
-    return Math.min(
-        households * (Race.ROW_COST + degree), costOfLists(problem.pool(), Optional.of(some)));
+    return sums.cost(households, segments);
   }
 
   /// Takes about so many newly covered households from their segments.
   void cover(Audience covered, double households) {
-    add(-1, some -> sums(covered, households, some));
+    int[] held = sums.of(covered, households, segments);
+    Arrays.setAll(gains, place -> gains[place] - held[place]);
     dropPoor();
-  }
-
-  private long[] sums(Audience audience, double households, int[] some) {
-    var question = new Question.Shares(audience, new int[0], some, context.circle);
-    return Race.ask(context, question, costOfSums(households, some), /* background= */ false);
-  }
-
-  private void add(int sign, Function<int[], long[]> countsOf) {
-    int page = Math.min(Question.Shares.mostWithoutADraft(), context.budgets.pageWeight());
-    for (int from = 0; from < segments.length; from += page) {
-      long[] counts =
-          countsOf.apply(
-              Arrays.copyOfRange(segments, from, Math.min(segments.length, from + page)));
-      for (int i = 0; i < counts.length; i++) {
-        gains[from + i] += sign * Math.toIntExact(counts[i]);
-      }
-    }
   }
 
   private void dropPoor() {

@@ -104,10 +104,26 @@ final class Ties {
   /// A region's other segments may lose so much to its pick that the next slot goes elsewhere. No
   /// picks then overlap, but a family could still win what that pick adds over the last one.
   boolean addDisplaced(double least) {
-    int steps = lost.length;
-    if (steps <= FEW_REGIONS) {
+    if (lost.length <= FEW_REGIONS) {
       return false;
     }
+    long[] displaced = displaced();
+    if ((double) Arrays.stream(displaced).sum() < least * draft.value()
+        || bearers(displaced) <= FEW_REGIONS) {
+      return false;
+    }
+    Arrays.setAll(lost, step -> lost[step] + displaced[step]);
+    return true;
+  }
+
+  /// Both kinds of loss in any number of regions, as a share of the draft's reach.
+  double stakeWithDisplaced() {
+    return stake() + (double) Arrays.stream(displaced()).sum() / Math.max(1, draft.value());
+  }
+
+  /// The second kind of loss, for each step.
+  private long[] displaced() {
+    int steps = lost.length;
     long[] displaced = new long[steps];
     int[] shared = new int[steps + 1];
     double covered = (double) draft.covered();
@@ -125,12 +141,7 @@ final class Ties {
         }
       }
     }
-    if ((double) Arrays.stream(displaced).sum() < least * draft.value()
-        || bearers(displaced) <= FEW_REGIONS) {
-      return false;
-    }
-    Arrays.setAll(lost, step -> lost[step] + displaced[step]);
-    return true;
+    return displaced;
   }
 
   /// Counts a column's households by the step that covered them, and returns the step with most.

@@ -1,0 +1,57 @@
+# Following the yardstick
+
+**Problem.** A plan with a budget got 73% to 94% of its yardstick where [only prices start greedy on a family](bugs/loose-budgets-skipped-the-guard.md). Among rivals of over 3.6M pairs, its only guard was an ordinary plan, which ignores prices.
+
+## Choice
+
+A contested plan now follows the yardstick's eleven runs, as [a plain plan follows greedy](one-follower.md). Both use the same `Sums` at the groups, the same `Allowance` of counted work and the same gate. No question to the shards is new.
+The loop is not shared. A score can rise, a rival's cost needs the households that are covered already, and one sprint must serve all the runs.
+
+The ordinary plan among the rivals is left only for plans that cannot be followed to the end.
+
+## What each change gains
+
+The catalogs hide 6 to 60 disjoint parts among look-alikes that lead by one household, with five patterns of price, both billings, targets and included segments. Their bounds are scaled down. Each row adds to the last.
+
+| change | plans under 95% |
+|---|---|
+| before | 17 of 180, and the worst had 75% |
+| follow every run, with each run's own bar for its rivals | 1 of 180, at 94.96% |
+| ask for 97% where the ordinary plan may replace the draft from 2% behind | 0 of 180 |
+| the same, with a giant that no plan can afford in each catalog | 41 of 120, and the worst had 71% |
+| let such giants bar the bisection, as they do the yardstick's | 0 of 120 |
+
+Two more changes decide whether a plan is contested at all:
+
+- **A pick that sends the next slot elsewhere** counts as a stake, though no picks overlap. That mended two plans among 1,020 on `TieCatalog`, which had 92.9% and 94.2%. It made two more ordinary plans in 100 contested.
+- **What a draft lacks of its ceiling** is added to the stake. A plan with 2.9% of the one and 2.2% of the other had 94.0%. It made one more in 100 contested.
+
+## The cost
+
+These are 100 questions of the priced mix on 60M wide pairs with bands, seed 77, in one process. Cells are the mean and the most. The machine was saturated, so only the counts repeat.
+
+| | rounds | M pairs | CPU s |
+|---|---|---|---|
+| before | 5.9; 22 | 3.8; 49 | 0.82; 11 |
+| every run in full at each leg, and sums for all rivals. A gate kept out eight plans. | 6.7; 37 | 10.4; 223 | 0.96; 13 |
+| no such gate; sums only for unlisted rivals over the run's bar; a sprint is used again | 6.8; 38 | 8.3; 125 | 1.4 to 1.5; 25 |
+| a run stops at its first step that is not sure | 6.8; 42 | 8.1; 116 | 1.16; 18 |
+| no following of runs that spend their money with half the slots spare | 6.1; 36 | 6.1; 89 | 0.98; 15 |
+| with the giants and the wider stake | 6.2; 36 | 6.0; 89 | 1.11; 20 |
+
+So **priced plans got dearer, and are further from twice a plain plan's CPU.** Two thirds of the follower's time goes to walking rows for its runs. The dearest plan has 1,000 picks and a budget that bars nothing, so that ten runs are nearly the same.
+Merging those was not tried, as a lead of one household may part them.
+
+Reaches moved by under 1.1%, but for one plan that lost 2.8%. The ordinary plan's challenge had beaten the yardstick there, and it now has exactly the yardstick's reach.
+
+## Wrong guesses
+
+- **That the bisection on a list is the yardstick's.** A segment that can never fit is on no list, and still bars runs. The first follower failed on such a catalog that the ordinary plan had solved.
+- **That the draft's own bars name the rivals.** A small, cheap segment is no rival at the draft's worth, and can start a family at a lower one.
+
+## Where following ends
+
+It needs the picks' whole columns to hold under 1.7M to 5.3M pairs, by the target's size, at most 400,000 rivals after their count, and under 120M pairs for that count and one plan's sums. It gives up after 40 legs or 480M pairs of work, which include greedy's.
+Past those, the plan is guarded as before. `BudgetTest.planFindsAFamilyThatStartsCheaplyAmongRivalsTooDearToFollow` is expected to fail there.
+
+A run is the yardstick's only nearly: a leg's first step needs no lead, and a giant's overlap with the picks is left out. So following does not make a plan `proved`.

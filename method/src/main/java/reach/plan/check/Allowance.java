@@ -1,0 +1,48 @@
+package reach.plan.check;
+
+import reach.plan.Context;
+
+/// The counted work that following greedy may take, with prices or without. Costs are in pairs. For
+/// one plan.
+public final class Allowance {
+  /// Following ends after so many legs.
+  public static final int MOST_LEGS = 40;
+
+  /// Or after this many times [reach.plan.Budgets#cheapPairs].
+  static final double MOST_COST = 800;
+
+  /// The first sprint costs this many times [reach.plan.Budgets#cheapPairs], and each later one
+  /// twice the last.
+  private static final double FIRST_SPRINT = 5;
+
+  /// Each leg may read all the contenders' lists again, so the first sprint also costs at least
+  /// this part of that.
+  private static final double OF_THE_SUMS = 1 / 6.0;
+
+  private final Context context;
+  private double spent;
+
+  public Allowance(Context context) {
+    this.context = context;
+  }
+
+  /// What fetching some columns costs.
+  public static double costOfColumns(double pairs, int columns) {
+    return pairs + Race.LIST_COST * columns;
+  }
+
+  /// @param costOfSums for all that a plan covers
+  public double firstSprint(double costOfSums) {
+    return Math.max(FIRST_SPRINT * context.budgets.cheapPairs(), OF_THE_SUMS * costOfSums);
+  }
+
+  public void spend(double cost) {
+    spent += cost;
+  }
+
+  /// Counts a round, and says whether it may be asked.
+  public boolean affords(double cost) {
+    spent += cost + Race.costOfTarget(context);
+    return spent <= MOST_COST * context.budgets.cheapPairs();
+  }
+}
