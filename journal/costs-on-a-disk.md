@@ -60,7 +60,25 @@ The constants were chosen on sets A and B. The first 50 plans include the warmin
 
 **It scans a quarter to two fifths more pairs.** With the kernel's share, the CPU for a plan in the second 50 of set B was 21 to 31 ms, against 31 to 36 before and with 0.8.0.
 
-The store of 6.1B pairs was not built again.
+## Changes
+
+These are of the step `replica`, at 10,000 changes a second from a cold start, under the same limit.
+
+| | 0.8.0 | before | now |
+|---|---|---|---|
+| blocks read for a change, alone, in 40 s | 0.8562 | | 0.8567 |
+| beside plans, in 50 s | 0.8142, 0.8157 | 0.8147, 0.8158 | **0.8216, 0.8209** |
+| plans a second meanwhile, with a third run of 60 s | 24, 23, 21 | 17, 25, 41 | 21, 18, 31 |
+
+**Beside plans, a change reads 0.8% more than with 0.8.0.** Alone it reads the same, so the likely cause is that plans bring fewer lists into the page cache for it. That is 3,000 blocks in a run, and one pass of the plans reads about 18,000 fewer.
+The plans a second are too noisy to rank. They repeat the same 100 plans, whose pages are then cached, so the higher costs may lose there.
+
+## Not measured
+
+- The store of 6.1B pairs was not built again.
+- No plan's pages were counted by the kernel in a full page cache.
+- The step `plans` gave a group 24 ms now, in 4 GiB and from the disk, and 14 before, with everything in memory and twice the heap. How much of that is the new choice is not known.
+  The step asks 600 different arcs, so its rows are not shared between plans as a real shard's are.
 
 ## Wrong guess
 

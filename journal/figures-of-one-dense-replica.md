@@ -71,7 +71,7 @@ A plan on a list of places read 6.1 and 3.7 MB.
 
 ## 6.1B pairs with days, on the way to 0.9.0
 
-[The manual](../docs/production.md#measurements) has the commands and the main figures. This was a Xeon whose other cores were overloaded, so its times are not comparable with those above. Half of the segments had days, drawn for each pair from 30.
+[The estimate](production-estimate.md#the-run-of-61b-pairs) has the commands and the main figures. This was a Xeon whose other cores were overloaded, so its times are not comparable with those above. Half of the segments had days, drawn for each pair from 30.
 The load was of the store of `5f6e9f71`, and the rest had [the vector merges and new constants](reads-on-two-processors.md), but for the last rule on keeping lists whole.
 
 **The load** took 2,509 s on three or four shared cores, with a heap of 2 GiB and no other limit. A pair took 261 ns to apply and 461 to flush and merge, and neither grew after the first billion. The live heap was at most about 660 MB.
