@@ -139,3 +139,60 @@ The crowd's data ran with the seed 31477 and a warm-up of 30 s. The newer benchm
 | rounds at the p99 | 22, 21, 21 | 22, 22, 22 |
 
 That is 1.5 times the plans. The goals of twice the plans and 12 rounds are missed, and the slowest hundredth still solve for about 2 s.
+
+## 2B pairs
+
+```sh
+./reach up --dir D --nodes 24 --shards 600 --pin-seconds 60
+data="--dir D --shape wide --pairs 2B --seed 41101"
+./reach bench $data --phases load,plan --warmup 25 --seconds 20 --ingest-alone 5
+./reach bench $data --phases plan --mix new-targets --warmup 4 --seconds 12 --ingest-alone 0
+```
+
+The builds alternated on wide, deep and wide data, with the seeds 41101, 41102 and 41103. The newer benchmark drove both. The host was quiet, no run had a refusal or a broken promise, and none was repeated.
+
+| 2B pairs | wide, 0.8.0 | wide, `a8670686` | deep, 0.8.0 | deep, `a8670686` |
+|---|---|---|---|---|
+| core-seconds that the host held back | 9, 4 | 9, 6 | 7 | 13 |
+| plans a second | 24.5, 26.5 | 46.0, 45.8 | 29.6 | 50.7 |
+| p99 wait, s | 6.2, 5.0 | 3.8, 3.1 | 4.0 | 2.7 |
+| median wait, s | 3.2, 2.9 | 1.6, 1.8 | 2.6 | 1.5 |
+| longest wait since the load, s | 9.1, 7.1 | 8.2, 6.6 | 22.9 | 16.8 |
+| core-ms a plan, less ingest | 680, 628 | 324, 386 | 581 | 334 |
+| rounds at the p99 | 7, 9 | 8, 7 | 11 | 10 |
+| pairs scanned: mean | 25M, 23M | 16M, 16M | 13M | 11M |
+| the same, in the slowest hundredth | 91M, 171M | 223M, 155M | 71M | 50M |
+| ingest, pairs a second | 1.99M, 1.92M | **1.78M,** 1.98M | 1.99M | 1.95M |
+| p99 of acknowledgements, s | 1.8, 1.0 | **4.1,** 1.1 | 0.35 | 0.94 |
+| cores of ingest alone | 11.7, 11.2 | 12.3, 9.4 | 9.5 | 9.2 |
+| load, pairs a second | 7.0M, 7.3M | 7.3M, 7.0M | 7.5M | 7.5M |
+| bytes a pair and replica | 4.7, 5.0 | 5.0, 5.2 | 4.9 | 5.1 |
+| every target new: plans a second | 8.6, 7.8 | 18.8, 19.2 | 30.9 | **31.3** |
+| its p99, s | 16.0, 16.4 | 6.9, 7.1 | 3.9 | **6.8** |
+| its longest wait, s | 16.4, 17.3 | 7.2, 7.5 | 4.1 | **15.3** |
+| its pairs scanned: mean | 79M, 87M | 58M, 58M | 22M | 22M |
+
+In the last run, 32 answers of each mix were compared with exact greedy. The worst kept 98.6% of it, and the worst reach was 0.4% off.
+
+- **Wide data gives 1.8 times the plans, where the aim was 3.** The gain at 200M pairs came from rounds and solving. Here the rounds were already few, and a plan scans 16M pairs, a third fewer than before and three times as many as at 200M. The slowest hundredth wait 1.7 to 2.3 s for the shards, and solve for under 0.2 s.
+- **Ingest takes 9 to 12 cores, against 7 at 200M.** The window begins 25 s after the load, so that may include the load's last merges.
+- **New targets on deep data gain nothing, and their tail is worse** in this one run. It was not traced, nor were the slow acknowledgements of the first wide run.
+
+| ms, in the last run of each shape | queue | snapshot | sizes | shards | solving | rest | all |
+|---|---|---|---|---|---|---|---|
+| wide, mean plan | 1,009 | 13 | 375 | 245 | 82 | 67 | 1,793 |
+| wide, slowest hundredth | 1,003 | 12 | 379 | 1,733 | 186 | 77 | 3,390 |
+| deep, mean plan | 969 | 13 | 273 | 159 | 155 | 7 | 1,574 |
+| deep, slowest hundredth | 1,327 | 16 | 265 | 847 | 1,646 | 27 | 4,127 |
+
+## Cold nodes on two cores
+
+**Three new nodes that share two cores are slower than 0.8.0's until they are warm.** These runs were on a busy machine, without the ahead-of-time cache.
+
+| | 0.8.0 | `a8670686` |
+|---|---|---|
+| core-seconds to load 10M wide pairs, alternately | 58, 65, 63 | 83, 68, 92 |
+| longest wait of the first plans, s, on 200,000 pairs with ten batches a second | 4.8 | 13.9, 12.0 |
+
+`BenchIT` runs the second row's command. On two cores it failed twice, with waits of 17 and 24 s, because no plan ended in its window.
+Many threads' stacks were then in the vector loops, so the likely cause is the Vector API before it is compiled. That was not shown. Loads of 2B pairs on 32 cores took 4% to 11% less CPU than 0.8.0's.
