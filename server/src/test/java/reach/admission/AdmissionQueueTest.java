@@ -186,7 +186,7 @@ class AdmissionQueueTest {
     var shared = new MemoryPool(() -> 1_000, 400);
     var owners = new AdmissionQueue("owners", (_, _) -> 3, 2, 1_000, shared, Headroom.OWNS);
     var others = new AdmissionQueue("others", 3, 2, 1_000, shared);
-    var lasting = new AdmissionQueue("lasting", (_, _) -> 3, 2, 1_000, shared, Headroom.NONE);
+    var lasting = new AdmissionQueue("lasting", _ -> 3, 2, 1_000, shared, Headroom.NONE);
     try (var oldest = owners.reserve(new Impatient(1), 100);
         var _ = owners.reserve(new Impatient(2), 300);
         var _ = others.reserve(new Impatient(3), 300)) {

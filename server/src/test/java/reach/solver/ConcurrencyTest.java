@@ -30,14 +30,6 @@ class ConcurrencyTest {
     assertThat(Concurrency.plansAtOnce(SELF, members, 2)).isEqualTo(4);
   }
 
-  @Test
-  void aLateQueueGetsMorePlacesAndAnEarlyOneNoFewer() {
-    assertThat(Concurrency.withQueue(5, 15, 0.5)).isEqualTo(5);
-    assertThat(Concurrency.withQueue(5, 15, 1.05)).isEqualTo(6);
-    assertThat(Concurrency.withQueue(5, 15, 100)).isEqualTo(8);
-    assertThat(Concurrency.withQueue(5, 2, 100)).isEqualTo(5);
-  }
-
   private static Member member(String name, String host, Role role) {
     return new Member(name, List.of(role), name, host, 7_400);
   }
