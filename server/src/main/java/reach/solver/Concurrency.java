@@ -18,24 +18,12 @@ public final class Concurrency {
 
   private static final int WAITING_PER_PLAN = 4;
 
-  private static final double LATENESS_POWER = 3;
-
   private Concurrency() {}
 
   /// A long queue means that planners have come over from a gateway that is dead, paused or idle.
   /// So it also gets that one's places.
-  ///
-  /// By chance one gateway's queue moves slowly while its neighbour's moves quickly. So the places
-  /// follow how late the next plan is, which moves the cores that they share to the later plans.
-  static int withQueue(int plansAtOnce, int waiting, double lateness) {
-    if (waiting < plansAtOnce) {
-      return plansAtOnce;
-    }
-    int usual = Math.max(plansAtOnce, Math.min(waiting / WAITING_PER_PLAN, 2 * LEAST));
-    return Math.clamp(
-        (long) (usual * Math.pow(lateness, LATENESS_POWER)),
-        Math.ceilDiv(3 * usual, 4),
-        Math.max(usual, Math.min(2 * plansAtOnce, 2 * LEAST)));
+  static int withQueue(int plansAtOnce, int waiting) {
+    return Math.max(plansAtOnce, Math.min(waiting / WAITING_PER_PLAN, 2 * LEAST));
   }
 
   /// Gateways on one host divide its cores, and leave half of them to any shard nodes there.

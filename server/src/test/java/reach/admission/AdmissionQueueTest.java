@@ -184,7 +184,7 @@ class AdmissionQueueTest {
   @Test
   void noOtherRequestGrowsIntoTheHeadroom() {
     var shared = new MemoryPool(() -> 1_000, 400);
-    var owners = new AdmissionQueue("owners", (_, _) -> 3, 2, 1_000, shared, Headroom.OWNS);
+    var owners = new AdmissionQueue("owners", _ -> 3, 2, 1_000, shared, Headroom.OWNS);
     var others = new AdmissionQueue("others", 3, 2, 1_000, shared);
     var lasting = new AdmissionQueue("lasting", _ -> 3, 2, 1_000, shared, Headroom.NONE);
     try (var oldest = owners.reserve(new Impatient(1), 100);
