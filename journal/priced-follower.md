@@ -24,7 +24,10 @@ The catalogs hide 6 to 60 disjoint parts among look-alikes that lead by one hous
 Two more changes decide whether a plan is contested at all:
 
 - **A pick that sends the next slot elsewhere** counts as a stake, though no picks overlap. That mended two plans among 1,020 on `TieCatalog`, which had 92.9% and 94.2%. It made two more ordinary plans in 100 contested.
+  At first the rival had to share four times what chance gives, as without prices. A later catalog of two regions then got 90.0%, so that test is gone. Counting near copies too did not mend it, and was dropped.
 - **What a draft lacks of its ceiling** is added to the stake. A plan with 2.9% of the one and 2.2% of the other had 94.0%. It made one more in 100 contested.
+
+On new seeds, plans under 95% fell from 20 of 180 to none, and from 17 of 120 with giants to none. On `TieCatalog` they fell from 2 of 360 to the one with two regions. After its fix, none of 600 more was.
 
 ## The cost
 
@@ -38,11 +41,14 @@ These are 100 questions of the priced mix on 60M wide pairs with bands, seed 77,
 | a run stops at its first step that is not sure | 6.8; 42 | 8.1; 116 | 1.16; 18 |
 | no following of runs that spend their money with half the slots spare | 6.1; 36 | 6.1; 89 | 0.98; 15 |
 | with the giants and the wider stake | 6.2; 36 | 6.0; 89 | 1.11; 20 |
+| with rivals that share no more than chance gives | 6.4; 36 | 7.1; 89 | 1.08; 16 |
+
+Before the last row, 60 questions on 40M pairs of `crowd` went from 5.7 rounds and 7.0M pairs to 6.3 and 10.7M. On 30M pairs of `like` they went from 4.9 and 1.0M to 5.1 and 1.2M.
 
 So **priced plans got dearer, and are further from twice a plain plan's CPU.** Two thirds of the follower's time goes to walking rows for its runs. The dearest plan has 1,000 picks and a budget that bars nothing, so that ten runs are nearly the same.
 Merging those was not tried, as a lead of one household may part them.
 
-Reaches moved by under 1.1%, but for one plan that lost 2.8%. The ordinary plan's challenge had beaten the yardstick there, and it now has exactly the yardstick's reach.
+Reaches moved by up to 1.3%, but for one plan that lost 2.8%. The ordinary plan's challenge had beaten the yardstick there, and it now has exactly the yardstick's reach.
 
 ## Wrong guesses
 

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -342,17 +343,19 @@ class BudgetTest {
     inLab(lab -> lab.score(request, 1, Ask.SMALL_BUDGETS).expectThePromise("the plan"));
   }
 
-  /// A pick that wins a tie may leave its region's others so little that no picks overlap.
-  @Test
-  void planMindsTiesThatSendItsLaterPicksElsewhere() throws IOException {
-    long seed = 46;
+  /// A pick that wins a tie may leave its region's others so little that no picks overlap. The
+  /// second catalog has only two regions.
+  @ParameterizedTest
+  @CsvSource({"46, WIDE, HIGHEST", "226, SMALL_ARE_DEAR, LOWEST"})
+  void planMindsTiesThatSendItsLaterPicksElsewhere(long seed, Card card, Billing billing)
+      throws IOException {
     var catalog = new TieCatalog(seed, 150_000);
     PairSource source = catalog.data.source();
     try (Lab plain = new Lab(source, dir)) {
-      PricedLab lab = PricedLab.of(plain, source, Card.WIDE, seed);
-      double full = lab.plan(within(1e9, Billing.HIGHEST, catalog.ask)).cost().doubleValue();
+      PricedLab lab = PricedLab.of(plain, source, card, seed);
+      double full = lab.plan(within(1e9, billing, catalog.ask)).cost().doubleValue();
       for (double share : List.of(0.9, 0.95, 1.0)) {
-        PlanRequest request = within(share * full, Billing.HIGHEST, catalog.ask);
+        PlanRequest request = within(share * full, billing, catalog.ask);
         lab.score(request, seed, ScaledBoundsTest.scaled(Ask.seeded(seed), 8))
             .expectThePromise("a share of " + share);
       }

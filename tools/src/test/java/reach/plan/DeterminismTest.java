@@ -117,6 +117,26 @@ class DeterminismTest {
     compareShardings(pairs, random);
   }
 
+  /// Such plans follow the yardstick's runs, whose leaders tie.
+  @Test
+  void layoutChangesNothingForPricedPlansAmongLikeSegments() throws IOException {
+    Random random = new Random(4);
+    segments = 3_000;
+    List<Pair> pairs = new ArrayList<>();
+    for (int i = 0; i < 100 * segments; i++) {
+      pairs.add(new Pair(Household.of("h" + random.nextInt(3_000)), "s/" + i / 100));
+    }
+    questions =
+        List.of(
+            plan(20).priced(new Pricing(null, 1_000, Billing.HIGHEST, BigDecimal.valueOf(5_000))),
+            plan(20)
+                .including("s/3")
+                .noneOf("s/0")
+                .priced(new Pricing(null, 1_000, Billing.LOWEST, BigDecimal.valueOf(1_200))));
+    allBudgets = List.of(Ask.SMALL_BUDGETS);
+    compareShardings(pairs, random);
+  }
+
   /// Which segments a full shortlist leaves out must not follow their numbers.
   @Test
   void layoutChangesNothingWhereShortlistsAreCut() throws IOException {

@@ -107,7 +107,7 @@ final class Ties {
     if (lost.length <= FEW_REGIONS) {
       return false;
     }
-    long[] displaced = displaced();
+    long[] displaced = displaced(LOCAL);
     if ((double) Arrays.stream(displaced).sum() < least * draft.value()
         || bearers(displaced) <= FEW_REGIONS) {
       return false;
@@ -116,13 +116,17 @@ final class Ties {
     return true;
   }
 
-  /// Both kinds of loss in any number of regions, as a share of the draft's reach.
+  /// Both kinds of loss in any number of regions, as a share of the draft's reach. In one or two
+  /// regions, rivals share no more than chance gives.
   double stakeWithDisplaced() {
-    return stake() + (double) Arrays.stream(displaced()).sum() / Math.max(1, draft.value());
+    long displaced = lost.length == 0 ? 0 : Arrays.stream(displaced(/* local= */ 0)).sum();
+    return stake() + (double) displaced / Math.max(1, draft.value());
   }
 
   /// The second kind of loss, for each step.
-  private long[] displaced() {
+  ///
+  /// @param local a rival must share this many times more with a pick than chance gives
+  private long[] displaced(double local) {
     int steps = lost.length;
     long[] displaced = new long[steps];
     int[] shared = new int[steps + 1];
@@ -133,7 +137,7 @@ final class Ties {
       int[] column = draft.list().column(place);
       if (!picked.get(place) && draft.list().gain(place) > draft.lastGain()) {
         int step = mostShared(column, shared);
-        if (displaced[step] == 0 && displaces(step, place, shared, covered)) {
+        if (displaced[step] == 0 && displaces(step, place, shared, covered, local)) {
           displaced[step] = (long) (draft.steps().get(step).gain() - draft.lastGain());
         }
         for (int household : column) {
@@ -158,10 +162,10 @@ final class Ties {
     return most;
   }
 
-  private boolean displaces(int step, int place, int[] shared, double covered) {
+  private boolean displaces(int step, int place, int[] shared, double covered, double local) {
     int length = draft.list().column(place).length;
     double chance = (double) length * draft.steps().get(step).households().length / covered;
-    if (shared[step] < Math.max(MEASURED, LOCAL * chance)
+    if (shared[step] < Math.max(MEASURED, local * chance)
         || draft.list().gain(place) < bars[step]) {
       return false;
     }
