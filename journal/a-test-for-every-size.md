@@ -264,6 +264,11 @@ I had expected a p99 of 2 s, which the 24 gave. The 62 were not timed cold again
 | 16 machines | Every step worked. **After the power cut, ingest collapsed:** two cold gateways had 64 waiting batches each, saved about ten in 75 s, and eight were given up. `6ec29fc8` addresses that, and came after the run on 500. |
 | 48 machines, with deputies | After the power cut plans waited 46 s, and batches 61 s. None was given up. |
 
+**1,000 machines were refused again,** with the kit built for 995 members and 200 groups. So questions 6, 7, 9 and 10 are answered only for 500, and for 200 groups on 63. We did not repeat the 500, since no question was left that they answer.
+
+**Ingest now recovers after a power cut.** `ae6f605c` ran on 15 one-core nodes and three drivers, with 40M pairs, and the changes a gateway takes among 1,000. Both gateways were ready 33 s after the cut, the longest plan waited 37 s and the longest batch 47 s.
+None was refused or given up, and the harness found every promise kept. That is one run, and the first rehearsal's exact rates were not kept, so it is not a strict comparison. `rehearse` and `check` also passed whole on that build.
+
 ### The check against exact greedy
 
 It took 9 minutes of 8 cores for 120 answers. Counting a segment's live pairs now has no branch, and covering it takes one pass instead of two. On 200M loaded and 170M live pairs, the same 30 answers took 36 core-s instead of 54, with the same verdicts. The two changes were not timed apart.
