@@ -14,7 +14,7 @@ then. [The manual](../README.md#documentation) describes it as it is. [Bugs](#bu
 | Interfaces | [loading](loading.md), [stray lines](stray-lines.md), [folders and formats](folders-and-formats.md), [the Kafka consumer](kafka-consumer.md), [reading batches](csv-parsing.md), [unmatched names](unmatched-and-cluster-names.md), [running nodes](running-nodes.md), [loading from S3](loading-from-s3.md), [tokens for teams](team-tokens.md), [Kubernetes](kubernetes.md) |
 | Testing | [fault tests](fault-tests.md), [simulation](simulation.md), [the workload](workload.md), [the test of work](test-of-work.md), [bands](bands-in-the-benchmark.md) |
 | The code | [the server's size](server-size.md) |
-| 0.9.0 | [holding expiry when the date jumps](date-jumps.md), [one form for each length of digest](digest-forms.md), [counting failure domains](failure-domains.md), [inputs whose bytes have two readings](inputs-with-two-readings.md), [several selections, and words in any Unicode form](several-selections.md), [cheaper counts](cheaper-counts.md), [a dual bound before the challenge](dual-bound.md), [saving erasures in the backups' place](erasures-in-the-place.md), [two shapes that the benchmark lacked](like-and-crowd.md), [one follower, with sums at the groups](one-follower.md), [trimming the solver](solver-trims.md), [vector loops in the read path](vector-reads.md), [figures on the way to 0.9.0](figures-0.9.0.md), [one test for every size](a-test-for-every-size.md), [bitmaps and pieces in the cache](bitmaps-and-pieces.md), [what is neither solving nor reading](costs-of-a-call.md), [days from a column, and Delta's change feed](days-and-change-feeds.md), [the history of changes](history-of-changes.md), [reading from the near site](near-replicas.md), [overtaken batches keep their blocks](overtaken-blocks.md), [quick repairs, and not too many](quick-repair.md), [refusing at once](refusing-at-once.md), [restarting while a node is down](restarts-with-a-node-down.md), [segments like a seed](segments-like-a-seed.md), [slow links](slow-links.md), [the solver on live data](solver-on-live-data.md), [spools: a missing replica holds back only its own group](spools.md), [the tail of crowded and priced plans](tail-of-dear-plans.md), [ticks, and applying snapshots together](ticks.md), [what corrections cost](cost-of-corrections.md), [a gateway that starts](catching-up.md), [dear plans first](dear-plans-first.md), [the dearest plans of the benchmark](dearest-plans.md), [the fault runs of 0.9.0](fault-runs-0.9.0.md), [flat runs, from a real disk](flat-runs.md), [merging replies at the hubs](merging-at-hubs.md), [reads, merges and caches on two processors](reads-on-two-processors.md), [regrouping: a second set of groups on the same log](regrouping.md), [sign-on](sign-on.md), [upgrading a failure domain at a time](upgrading-by-domain.md) |
+| 0.9.0 | [holding expiry when the date jumps](date-jumps.md), [one form for each length of digest](digest-forms.md), [counting failure domains](failure-domains.md), [inputs whose bytes have two readings](inputs-with-two-readings.md), [several selections, and words in any Unicode form](several-selections.md), [cheaper counts](cheaper-counts.md), [a dual bound before the challenge](dual-bound.md), [saving erasures in the backups' place](erasures-in-the-place.md), [two shapes that the benchmark lacked](like-and-crowd.md), [one follower, with sums at the groups](one-follower.md), [trimming the solver](solver-trims.md), [vector loops in the read path](vector-reads.md), [figures on the way to 0.9.0](figures-0.9.0.md), [one test for every size](a-test-for-every-size.md), [bitmaps and pieces in the cache](bitmaps-and-pieces.md), [what is neither solving nor reading](costs-of-a-call.md), [days from a column, and Delta's change feed](days-and-change-feeds.md), [the history of changes](history-of-changes.md), [reading from the near site](near-replicas.md), [overtaken batches keep their blocks](overtaken-blocks.md), [quick repairs, and not too many](quick-repair.md), [refusing at once](refusing-at-once.md), [restarting while a node is down](restarts-with-a-node-down.md), [segments like a seed](segments-like-a-seed.md), [slow links](slow-links.md), [the solver on live data](solver-on-live-data.md), [spools: a missing replica holds back only its own group](spools.md), [the tail of crowded and priced plans](tail-of-dear-plans.md), [ticks, and applying snapshots together](ticks.md), [what corrections cost](cost-of-corrections.md), [a gateway that starts](catching-up.md), [dear plans first](dear-plans-first.md), [the dearest plans of the benchmark](dearest-plans.md), [the fault runs of 0.9.0](fault-runs-0.9.0.md), [flat runs, from a real disk](flat-runs.md), [merging replies at the hubs](merging-at-hubs.md), [reads, merges and caches on two processors](reads-on-two-processors.md), [regrouping: a second set of groups on the same log](regrouping.md), [sign-on](sign-on.md), [upgrading a failure domain at a time](upgrading-by-domain.md), [choosing lists or rows from a disk](costs-on-a-disk.md), [the estimate for production](production-estimate.md), [late queues](late-queues.md), [following the yardstick](priced-follower.md), [old code that stays](old-code.md) |
 | Past figures | [the baseline](00-baseline.md), [going up in size](scale.md), [0.3.0](figures-0.3.0.md), [0.5.0 and 0.6.0](figures-0.5.0-and-0.6.0.md), [on the way to 0.7.0](figures-0.7.0.md), [what the fixes of 0.8.0 cost](figures-0.8.0.md), [one dense replica](figures-of-one-dense-replica.md), [many machines, up to 0.5.0](figures-on-many-machines-0.5.0.md) |
 
 Older entries use words that the code has since dropped:
@@ -534,4 +534,5 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Hubs left most sketches unmerged](bugs/hubs-left-most-sketches-unmerged.md)
 - [A budget that barred nothing skipped the guard against ties](bugs/loose-budgets-skipped-the-guard.md)
 - [A regrouping filled a heap, and stopped ingest](bugs/regrouping-fills-a-heap.md)
-- [Two of three voters can miss a node that was added](bugs/two-voters-miss-an-added-node.md)
+- [Two of three voters could miss a node that was added](bugs/two-voters-miss-an-added-node.md)
+- [The benchmark pinned a number that was never used](bugs/benchmark-pinned-a-number-never-used.md)

@@ -125,3 +125,15 @@ One minute wrote 800 MB of runs, and the others 8 bytes a change. Meanwhile the 
 No sweep ran, and the run is too short for the largest merges.
 
 The estimate takes a group of 15B pairs to spend 35 ms on a plan. That lies between this store's 21 ms for one shard's part, and the 43 of three separate shards.
+
+## Ten machines, before 0.9.0
+
+Three voters that held the log, four gateways and three shard nodes with 7.4 GB of files each, all with one core and 4 GiB, served 80 planners. Each row is one run, and waits are in seconds.
+
+| cluster | phase | median | p99 | longest | plans a second | refusals of plans |
+|---|---|---|---|---|---|---|
+| 10 machines, 830M deep pairs in one group, 83,000 changes a second | the first minute after the load | 3.4 | 8.8 | 10.7 | 21 | 0 |
+| | the next minute | 3.4 | 6.2 | 8.0 | 23 | 0 |
+| | every target new | 5.1 | 9.1 | 10.4 | 14 | 0 |
+| | the first minute after a cold start, which took 43 s | 4.4 | 10.8 | 15.1 | 17 | 0 |
+| | every node killed and started cold, under load | 3.4 | **128** | **128** | 3 | 186 |
