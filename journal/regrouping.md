@@ -55,6 +55,42 @@ All 24 JVMs shared four cores of a busy machine. These are the longest waits for
 **So real processes have not been shown to stay within 3 s more.** The simulation does. The likely cause is that 18 cold JVMs begin to answer at once, on cores that they share.
 `NewSetWarmer` repeats some rounds at the new set before it serves. The waits with no regrouping differ as much between the runs, so its gain is not proved.
 
+### With `scripts/measure`
+
+The step `regroup` keeps the benchmark's planners and ingest running through every stage, and then checks the answers:
+
+```sh
+NODES=6 scripts/measure D load --shape wide --pairs 40M --seed 40123
+WARMUP=15 scripts/measure D regroup:7 --planners 24 --ingest 500k --check-answers 100 --check-seconds 2
+```
+
+**Six runs of that on 32 cores gave no waits, since our own limit of 250 s ended each before its report.** We had guessed 185 s, and overlooked that the ingest brings 100M changes to the 40M pairs meanwhile.
+Only the stages' lengths were kept. Each run reached 24 nodes and 8 groups, and then 2 groups again. Allow ten minutes a run.
+
+| seconds | `4bcdb63e` | the same with `NewSetWarmer` turned off |
+|---|---|---|
+| growing to 24 | 13, 20, 14 | 18, 12, 14 |
+| regrouping to 8 | 32, 37, 33 | 37, 31, 35 |
+| regrouping to 2 | 58, 79, 69 | 74, 123, 98 |
+| draining to 6 | 64, and two cut off | all cut off |
+| core-seconds that the host held back | 1, 1,054, 482 | 5, 1,808, 1,311 |
+
+A smaller run did finish: 6 nodes to 12, and 2 groups to 4, with 2M pairs, 2 planners and 10,000 changes a second, on three cores of a busy machine. It had no refusal and no broken promise, in 50 checked answers and 64 pinned repeats.
+
+| ms | 6 nodes | growing | to 4 groups | 4 groups | to 2 groups | 2 groups | draining | 6 nodes |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| p99 wait | 218 | 1,005 | 1,057 | 927 | 854 | 388 | 966 | 316 |
+| longest | 247 | 1,635 | **5,266** | 1,165 | 959 | 927 | 2,159 | 498 |
+
+**One plan missed the 3 s, and not at a switch.** It began while four cold builders shared the three cores, and had five rounds and 440,000 pairs, against one or two rounds and under 30,000 in every slow plan before it. So it probably met cold code in the solver too.
+
+Ten minutes of `scripts/faults run --planners 4 --seed 7301 --regroup 9,2,5` on `d3313c96`, on the same three cores, kept every promise through ten faults and eight switches.
+Its longest plan outside outages and floods, 4.3 s, was exact and pinned, and ran beside two builds and a node's start. An earlier such run had broken `SHORT_WAIT` once. We did not find its record, so that is not explained.
+
+Neither run points at the switch, so nothing was changed there. By reading, the warmer leaves the new replicas' serving of steps cold, and need not reach all three replicas of a group.
+
+### Many groups
+
 Four idle nodes with 300,000 pairs went from 4 groups to 200 in 90 s, and back in about as long. The plan was the same each time.
 
 ## Left out
