@@ -14,6 +14,16 @@ Each was `scripts/faults run --minutes 30 --planners 80`, once, on 10 cores of i
 Plans that began in the two seconds before that one took up to 5.9 s, and none that began in the 11 s after the kill took over 4.3. After the run's last power loss, such plans took up to 6.3 s.
 So the cause is cold JVMs on saturated cores, which [stays open](bugs/one-failure-costs-over-three-seconds.md). We had no fix, and did not run the seed again. Seeds 1 and 124 were before regrouping and sign-on.
 
+### On the release's code
+
+After [the work on starts](cold-jvms.md), all three seeds ran once more, side by side, on `c3cfeaaf` with its ahead-of-time cache. Each had 10 cores of its own, and this time the machine ran little else, so the pass of seed 301 does not show which of the two mattered.
+
+| seed | faults | answers judged | worst error; quality | outcome |
+|---|---|---|---|---|
+| 1 | 72 | 233,988 | 0.95%; 98.7% | Passed. |
+| 124 | 72 | 231,539 | 0.69%; 98.6% | Passed. |
+| 301 | 70 | 226,235 | 0.68%; 98.7% | Passed. |
+
 ## Spools and witnesses
 
 `lost_spools` had once broken `PROGRESS` with seed 7103, when `up` passed 4 minutes at a load of 150 to 320. Its record and options were not kept. In two of three turns it had met no spool, and that had two causes:
@@ -49,5 +59,4 @@ Its first run failed in the check of purges, which took a fake store's count of 
 | `ReplicaCopierTest` | Stricter: half of a copy must be kept, not an eighth. |
 | The guarantees | Two are weaker, and say so. Ingest needs log nodes in two failure domains. With three voters, plans may be refused while two of four nodes are down. |
 
-**By reading, and not tried:** two of three voters can go on without acknowledged batches, where 0.8.0 waited. One voter and the fourth node are cut off, a log node is added and takes their place, and it then stops together with a second voter, while the third returns on an image with its old `members/`.
-The answers are those of an ordinary restart. [The manual](../docs/catalog.md#what-cannot-be-noticed) lists it with the other copies from before a node was added.
+That reading also found [a loss with three voters](bugs/two-voters-miss-an-added-node.md), which is fixed.
