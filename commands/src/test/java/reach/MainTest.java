@@ -16,6 +16,20 @@ class MainTest {
   }
 
   @Test
+  void helpGivesNoDefaultForWhatMustBeGiven() {
+    var commands = Main.commandLine().getSubcommands();
+    assertThat(commands.get("prune").getUsageMessage()).doesNotContain("Default:");
+    assertThat(commands.get("node").getUsageMessage()).doesNotContain("Default:");
+  }
+
+  @Test
+  void helpNamesTheNarrowRoleThatIsEnough() {
+    var commands = Main.commandLine().getSubcommands();
+    assertThat(commands.get("erase").getUsageMessage()).contains("role eraser");
+    assertThat(commands.get("backup").getUsageMessage()).contains("role backup");
+  }
+
+  @Test
   @DefaultLocale("ar-EG")
   void numbersKeepTheirDigitsInEveryLanguage() {
     assertThat("%d".formatted(7)).isNotEqualTo("7");

@@ -34,7 +34,10 @@ import reach.load.LoadReport;
 
 @Command(
     name = "erase",
-    description = "Erases households for good, as after an opt-out. Needs an operator's token.",
+    description = {
+      "Erases households for good, as after an opt-out.",
+      "Needs the role eraser or operator."
+    },
     sortOptions = false,
     abbreviateSynopsis = true)
 public final class EraseCommand implements Callable<Integer> {

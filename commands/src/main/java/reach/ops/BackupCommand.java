@@ -17,7 +17,8 @@ import tools.jackson.databind.JsonNode;
 @Command(
     name = "backup",
     description = {
-      "Saves one snapshot of a running cluster. Needs an operator's token.",
+      "Saves one snapshot of a running cluster.",
+      "Needs the role backup or operator. Only an operator may --forget or --take-over.",
       "Only what the place lacks is sent. Stopping this command stops the backup.",
       "Later erasures are written to the place as they come."
     })

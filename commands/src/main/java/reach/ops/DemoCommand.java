@@ -31,7 +31,7 @@ import reach.ops.deploy.Ports;
 /// `reach demo`.
 @Command(
     name = "demo",
-    description = "Starts a small cluster, loads synthetic data, prints a plan and cleans up.")
+    description = "Starts a small cluster, loads synthetic data, prints two plans and cleans up.")
 public final class DemoCommand implements Callable<Integer> {
   private static final int NODES = 3;
   private static final int BATCH_HOUSEHOLDS = DemoMarket.HOUSEHOLDS / 10;

@@ -1,5 +1,6 @@
 package reach.ops;
 
+import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Words.grouped;
 
 import picocli.CommandLine.Command;
@@ -28,6 +29,7 @@ public final class PruneCommand implements Runnable {
       names = "--keep",
       required = true,
       paramLabel = "N",
+      showDefaultValue = NEVER,
       description = "How many of the newest backups to keep.")
   private int keep;
 
