@@ -26,6 +26,7 @@ import reach.base.Deadline;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.catalog.recovery.history.IncarnationTracker;
 import reach.client.ReachClient;
 import reach.cluster.Member;
 import reach.manifest.ClusterStatus;
@@ -73,7 +74,7 @@ final class Readiness {
         blank = obstacle.isPresent();
         SequencedMap<Member, String> unready = blank ? new LinkedHashMap<>() : unreadyNodes(http);
         if (!blank) {
-          obstacle = unready.isEmpty() ? missingCopies(client) : Optional.of(describe(unready));
+          obstacle = unready.isEmpty() ? missingCopies(client) : Optional.of(describe(unready, found));
         }
         if (obstacle.isEmpty()) {
           return;
@@ -155,13 +156,15 @@ final class Readiness {
     return unready;
   }
 
-  private static String describe(SequencedMap<Member, String> unready) {
+  /// @param founded whether `init` was just sent. A node asks for it until the news arrives.
+  static String describe(SequencedMap<Member, String> unready, boolean founded) {
     Map.Entry<Member, String> first = unready.firstEntry();
+    boolean isLate = founded && first.getValue().contains(IncarnationTracker.BLANK);
     return "these nodes are not ready: %s (%s: %s)"
         .formatted(
             unready.keySet().stream().map(Member::name).collect(joining(" ")),
             first.getKey().name(),
-            first.getValue());
+            isLate ? "it has not yet heard that the cluster is founded" : first.getValue());
   }
 
   /// A node logs what it waits for, such as peers that run another build.

@@ -49,7 +49,9 @@ public final class IncarnationTracker implements AutoCloseable {
   private static final int SETTLED_MILLIS_PER_NODE = 50;
   private static final int TROUBLED_MILLIS_PER_NODE = 10;
   private static final String SEE = " See docs/catalog.md, \"Histories\".";
-  private static final String BLANK =
+
+  /// Begins the cause of a node that has not heard of any founding.
+  public static final String BLANK =
       "the catalog is blank, and waits for an operator. If this is a new cluster, run `reach init --dir D`. If it has held data, restore the voters' disks instead.";
 
   /// @param id empty if the node follows none
