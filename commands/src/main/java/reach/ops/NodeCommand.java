@@ -31,7 +31,10 @@ public final class NodeCommand implements Callable<Integer> {
   /// cores out by thread, so with one carrier a core they would starve beside the plans at work.
   private static final int GATEWAY_CARRIERS = 16;
 
-  @Parameters(paramLabel = "FOLDER", showDefaultValue = NEVER, description = "A folder made by `configure` or `up`.")
+  @Parameters(
+      paramLabel = "FOLDER",
+      showDefaultValue = NEVER,
+      description = "A folder made by `configure` or `up`.")
   private Path folder;
 
   @ArgGroup(exclusive = false, heading = PodOptions.HEADING)

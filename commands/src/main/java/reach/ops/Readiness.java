@@ -74,7 +74,8 @@ final class Readiness {
         blank = obstacle.isPresent();
         SequencedMap<Member, String> unready = blank ? new LinkedHashMap<>() : unreadyNodes(http);
         if (!blank) {
-          obstacle = unready.isEmpty() ? missingCopies(client) : Optional.of(describe(unready, found));
+          obstacle =
+              unready.isEmpty() ? missingCopies(client) : Optional.of(describe(unready, found));
         }
         if (obstacle.isEmpty()) {
           return;
