@@ -15,7 +15,8 @@ import reach.manifest.ManifestReader;
 import reach.manifest.Outcome;
 import reach.manifest.client.ManifestClient;
 
-/// The newest snapshot, with the settings that held for it.
+/// The newest snapshot, with the settings that held for it. A backup names it as an answer does, so
+/// its commit is marked.
 ///
 /// @param pinSeconds null unless an operator has set the period
 record Moment(
@@ -38,6 +39,7 @@ record Moment(
         pinSeconds = config.pinSeconds();
       }
       if (digests.equals(manifest.digests(deadline))) {
+        manifest.markAnswered(now.head().snapshot(), deadline);
         List<ExpiryRule> rules = requireNonNullElse(now.expiry(), Expiry.NONE).rules();
         return new Moment(
             now.head(), rules, digests, pinSeconds < PinPeriod.MIN_SECONDS ? null : pinSeconds);
