@@ -99,6 +99,15 @@ public final class ViewChanges {
           "draining %s would leave fewer than %s; start or drain those that are down, or add a node"
               .formatted(node, after.quorum(Role.LOG).describe("live log")));
     }
+    // Once it is drained, the next change or a `forget` would leave one node fewer to start.
+    List<String> awaited = layout.view().toNotify();
+    if (awaited.contains(node)
+        && awaited.stream().filter(not(down::contains)).count() < Layout.COPIES) {
+      throw new Refusal(
+          Reason.UNAVAILABLE,
+          "three of %s must hear that the members have changed; start them before draining any, with an empty data folder where a disk is gone"
+              .formatted(String.join(", ", awaited)));
+    }
   }
 
   private static View undrain(Layout layout, String node) {

@@ -19,6 +19,7 @@ import reach.manifest.Command;
 import reach.manifest.Configs;
 import reach.manifest.Envelope;
 import reach.manifest.machine.ManifestMachine;
+import reach.manifest.machine.ViewChanges;
 import reach.names.MemoryCatalog;
 import reach.rpc.LocalNetwork;
 import reach.runtime.Hedgers;
@@ -87,6 +88,21 @@ class MarksAfterAChangeTest implements CommitMarker {
     add(6);
     submit(new Command.Fork("fork", null));
     assertThat(machine.layout().view().toNotify()).as("after a repeat").hasSize(6);
+  }
+
+  /// The next change would take it off the list, and leave only the voter that is down.
+  @Test
+  void aNodeThatCouldEndTheWaitIsNotDrained() {
+    found(FormatLevel.THIRD);
+    add(4);
+    add(5);
+
+    assertThatThrownBy(() -> ViewChanges.requireLiveSuccessors(machine.layout(), "n3", down))
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.reason()).isEqualTo(Reason.UNAVAILABLE))
+        .hasMessageContaining("three of n0, n1, n2, n3 must hear");
+    ViewChanges.requireLiveSuccessors(machine.layout(), "n5", down);
+    ViewChanges.requireLiveSuccessors(machine.layout(), "n3", Set.of("n3"));
   }
 
   @Test
