@@ -362,6 +362,37 @@ class BudgetTest {
     }
   }
 
+  /// No gains tie. Greedy by gain starts on the look-alike, and only the yardstick's lowest worth
+  /// on the halves. Those hide behind segments that are large elsewhere, or behind copies.
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void planFindsCheapSegmentsThatOnlyTheYardsticksLowestWorthPicks(boolean inTarget)
+      throws IOException {
+    var random = new SplittableRandom(1);
+    int[] homes = data.fresh(4_000);
+    int[] others = data.fresh(40_000);
+    data.add("homes", homes).add("m/west@0", Arrays.copyOfRange(homes, 2_000, 4_000));
+    for (int i = 0; i < (inTarget ? 1 : 3); i++) {
+      data.add("m/east/" + i + "@0", Arrays.copyOf(homes, 2_000));
+    }
+    for (int i = 0; i < (inTarget ? 1 : 300); i++) {
+      data.add("m/like/" + i + "@1000", Arrays.copyOfRange(homes, 800, 3_200));
+    }
+    for (int i = 0; inTarget && i < 200; i++) {
+      int[] few = SetSystem.some(homes, 50, random);
+      data.add("m/national/" + i + "@1000", few, SetSystem.some(others, 5_000, random));
+    }
+    Ask ask = inTarget ? plan(2).from("m/").allOf("homes") : plan(2).from("m/");
+    inLab(
+        lab -> {
+          for (Billing billing : Billing.values()) {
+            for (double budget : List.of(2_500., 1e6)) {
+              lab.score(within(budget, billing, ask)).expectThePromise(budget + ", " + billing);
+            }
+          }
+        });
+  }
+
   /// The look-alikes lead by one household, so only a greedy that weighs prices starts on the
   /// parts.
   private void expectTheFamilyOfOneCheapPart(

@@ -176,12 +176,16 @@ final class BudgetPlanner {
       PricedPlan made =
           PricedPlan.billed(context, counter, ordinary(problem.pool(), draft), /* exact= */ false);
       plain = Optional.of(made).filter(plan -> plan.bill().high() <= tariff.budget());
-      boolean level =
-          plain.isPresent() && (double) made.bill().reach() >= (1 - BEHIND) * draft.reach();
+      boolean level = plain.isPresent() && isLevel(made, draft.reach());
       if (!(level && guarded) && made.bill().high() / NEARLY_FITS < tariff.budget()) {
         draft = with(made.outcome().picks(), draft);
       }
-      // Each of the yardstick's worths breaks ties in its own way, whatever the budget.
+      // The yardstick also weighs prices, whatever the budget. That may lead it to cheap segments
+      // which the first list lacks, and each of its worths breaks ties in its own way.
+      if (level && !guarded && room(draft) > AT_STAKE) {
+        draft = widened(draft);
+        level = isLevel(made, draft.reach());
+      }
       if (level && (guarded || !isContested(draft))) {
         return new PricedPlan(made.outcome(), made.bill(), tariff, isSmallPool(context));
       }
@@ -202,12 +206,16 @@ final class BudgetPlanner {
         Bill bill = fitted.bill();
         Outcome outcome = bill.outcome((int) sample.households(), (int) draft.list().pairs());
         return plain
-            .filter(plan -> (double) plan.bill().reach() >= (1 - BEHIND) * (double) bill.reach())
+            .filter(plan -> isLevel(plan, (double) bill.reach()))
             .orElse(new PricedPlan(outcome, bill, tariff, isSmallPool(context)));
       }
       settled &= fitted.overfit() <= MAX_OVERFIT;
       aim = AFTER_OVERFIT * Math.max(aim, draft.reach() * sample.rate());
     }
+  }
+
+  private static boolean isLevel(PricedPlan plain, double reach) {
+    return (double) plain.bill().reach() >= (1 - BEHIND) * reach;
   }
 
   /// The ordinary plan reserves its own samples, so a draft's columns move in with its rows.

@@ -165,6 +165,10 @@ final class PricedGreedy {
     return open;
   }
 
+  int slots() {
+    return context.problem.slots();
+  }
+
   /// Whether a pick can lower what other picks' households pay.
   boolean isShared() {
     return billing == Billing.LOWEST;

@@ -1,6 +1,7 @@
 package reach.plan.budget;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -117,12 +118,26 @@ final class WorthSearch {
     followYardstick(sure ? start + SPARE_WORK : greedy.work() + allowance());
     long until = sure ? start + SPARE_WORK : greedy.work() + MORE_WORK;
     double least = Math.min(above.worth(), worths.middle());
-    for (int i = 0; i < MORE_WORTHS && (greedy.work() < until || (i == 0 && isLoose())); i++) {
+    for (int i = 0; i < MORE_WORTHS && greedy.work() < until; i++) {
       var _ = run(least * StrictMath.pow(WORTH_STEP, i), money, /* barredByAny= */ false);
     }
     if (!sure && Double.isFinite(above.worth())) {
       tryNearby();
     }
+    if (needsSlots()) {
+      var _ = yardstickAt(lowestWorth());
+    }
+  }
+
+  /// Whether slots hold a plan back, and not only money. Cheaper picks that overlap less may then
+  /// reach more, though the ceiling says otherwise.
+  private boolean needsSlots() {
+    return isLoose() || fills(greedy.slots());
+  }
+
+  /// The lowest that the yardstick's bisection is likely to try.
+  private double lowestWorth() {
+    return Collections.min(worths.tried(tried -> tried > worth()));
   }
 
   /// On all pairs the budget may first bar a run at a slightly different worth, where the
@@ -302,7 +317,8 @@ final class WorthSearch {
   }
 
   /// What another segment must pass to improve on the best run: one bar for its picks, and one for
-  /// any money that some first picks leave to lesser ones.
+  /// any money that some first picks leave to lesser ones. Where slots are short, the yardstick's
+  /// run at its lowest worth has one too.
   ///
   /// @param negligible households that all the slots together may miss
   List<Bar> bars(int slots, double negligible) {
@@ -314,6 +330,9 @@ final class WorthSearch {
     }
     List<Bar> bars = new ArrayList<>();
     bars.add(new Bar(worth(), Math.max(score, negligible / slots), money, slots));
+    if (needsSlots()) {
+      bars.add(yardstickBar(lowestWorth(), slots, negligible));
+    }
     Stream.of(best, above, below)
         .map(Run::unbarred)
         .filter(start -> !isClose() && start.picks() < slots && start.cost() < YARDSTICK * money)
