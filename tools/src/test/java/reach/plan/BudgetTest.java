@@ -393,6 +393,21 @@ class BudgetTest {
         });
   }
 
+  /// The money left would not buy a look-alike alone, but half of each is paid for already.
+  @ParameterizedTest
+  @EnumSource
+  void planFindsASegmentThatFitsSinceAnIncludedOneOverlapsIt(Billing billing) throws IOException {
+    var random = new SplittableRandom(1);
+    int[] homes = data.fresh(2_000);
+    data.add("owned@1000", Arrays.copyOf(homes, 1_000)).add("m/giant@1000", data.fresh(20_000));
+    data.add("other", data.fresh(9)).add("m/small@1000", data.fresh(100)).add("m/tiny@1000", data.fresh(3));
+    for (int i = 0; i < 3_000; i++) {
+      data.add("m/like/" + i + "@1000", random.ints(0, 2_000).distinct().limit(1_000).toArray());
+    }
+    Ask ask = plan(3).from("m/").including("owned@1000").noneOf("other");
+    inLab(lab -> lab.score(within(1_700, billing, ask)).expectThePromise("the plan"));
+  }
+
   /// The look-alikes lead by one household, so only a greedy that weighs prices starts on the
   /// parts.
   private void expectTheFamilyOfOneCheapPart(

@@ -232,7 +232,9 @@ final class Scout {
       if (undercutters != null && !problem.audience().isEveryone()) {
         lists.add(enoughOf(undercutters.selfPayingOn(seen.offers(), /* withIncluded= */ searched)));
       }
-      if (first && draft.search().isSure() && draft.reach() <= households / 2) {
+      // With the included segments' households in it, a rival that fits may look too dear.
+      boolean overstated = searched && problem.include().length > 0;
+      if (first && !overstated && draft.search().isSure() && draft.reach() <= households / 2) {
         return named(lists, seen, searched);
       }
     }
