@@ -46,13 +46,35 @@ These are 100 questions of the priced mix on 60M wide pairs with bands, seed 77,
 Before the last row, 60 questions on 40M pairs of `crowd` went from 5.7 rounds and 7.0M pairs to 6.3 and 10.7M. On 30M pairs of `like` they went from 4.9 and 1.0M to 5.1 and 1.2M.
 
 So **priced plans got dearer, and are further from twice a plain plan's CPU.** Two thirds of the follower's time goes to walking rows for its runs. The dearest plan has 1,000 picks and a budget that bars nothing, so that ten runs are nearly the same.
-Merging those was not tried, as a lead of one household may part them.
+Those were kept apart at first, as a lead of one household may part them.
 
 Reaches moved by up to 1.3%, but for one plan that lost 2.8%. The ordinary plan's challenge had beaten the yardstick there, and it now has exactly the yardstick's reach.
+
+## Large picks follow fewer runs
+
+On a cluster with 200M wide pairs, seed 4101, three of the first 57 questions took 7 to 15 s, against 0.4 to 3 s without following. One took 24 s beside three other planners.
+Their picks had millions of pairs. Ten runs, six of them within 10% of one worth, each walked 10M pairs in every leg. Two of the plans used up the allowance, and were then guarded as before as well.
+
+So where the picks have over 600,000 pairs, a run is not followed if its worth is within 1.25 times of one that is. Those two plans now follow four runs to their ends.
+A family that starts only in so narrow a range of worths can be missed there. A smaller allowance was not tried, since a plan that gives up loses all its runs.
+
+Six busy cores ran three shard nodes of 0.8.0 with five groups, and a gateway of each build. Each question was asked once of each. The last row also has [the bar for the lowest worth](bugs/priced-lists-lacked-the-lowest-worth.md).
+
+| | with included segments | from a list | on top of others |
+|---|---|---|---|
+| no following | 0.4 s, 9 rounds | 3.0 and 4.5 s, 11 | 0.5 s, 17 |
+| every run | 12.3 s, 39 | 14.7 s, 52 | 6.9 s, 26 |
+| runs 1.25 times apart | 8.0 s, 35 | 6.1 s, 25 | under 6 s |
+
+Over 316 questions, 16 of them with 1,000 picks and a budget that bars nothing, following raised the mean wait from 0.56 to 0.86 s and the longest from 8.8 to 9.3 s. None was refused.
+Each leg still replays its runs from their first picks, which is the next thing to save.
+
+**The ceiling's gap has no test.** Without it, none of 2,280 plans on `TieCatalog` with scaled-down bounds was under 95%.
 
 ## Wrong guesses
 
 - **That the bisection on a list is the yardstick's.** A segment that can never fit is on no list, and still bars runs. The first follower failed on such a catalog that the ordinary plan had solved.
+- **That the plain follower's allowance would take as long here.** A unit of a priced run's work takes about 20 ns on short rows, so all of it takes 10 s.
 - **That the draft's own bars name the rivals.** A small, cheap segment is no rival at the draft's worth, and can start a family at a lower one.
 
 ## Where following ends

@@ -400,12 +400,31 @@ class BudgetTest {
     var random = new SplittableRandom(1);
     int[] homes = data.fresh(2_000);
     data.add("owned@1000", Arrays.copyOf(homes, 1_000)).add("m/giant@1000", data.fresh(20_000));
-    data.add("other", data.fresh(9)).add("m/small@1000", data.fresh(100)).add("m/tiny@1000", data.fresh(3));
+    data.add("other", data.fresh(9))
+        .add("m/small@1000", data.fresh(100))
+        .add("m/tiny@1000", data.fresh(3));
     for (int i = 0; i < 3_000; i++) {
       data.add("m/like/" + i + "@1000", random.ints(0, 2_000).distinct().limit(1_000).toArray());
     }
     Ask ask = plan(3).from("m/").including("owned@1000").noneOf("other");
     inLab(lab -> lab.score(within(1_700, billing, ask)).expectThePromise("the plan"));
+  }
+
+  /// Following all the bisection's runs reads 1.27M pairs.
+  @Test
+  void planOfLargePicksFollowsOneRunOfThoseThatAreNearlyTheSame() throws IOException {
+    var random = new SplittableRandom(1);
+    int[] homes = data.fresh(20_000);
+    for (int i = 0; i < 300; i++) {
+      String id = "m/%d@%d".formatted(i, random.nextInt(900, 1_100));
+      data.add(id, random.ints(0, homes.length).distinct().limit(500).toArray());
+    }
+    PlanRequest request = within(12_500, Billing.HIGHEST, plan(40).from("m/"));
+    inLab(
+        lab -> {
+          PlanAnswer plan = lab.score(request, 1, Ask.SMALL_BUDGETS).expectThePromise("the plan");
+          assertThat(plan.sketch().scannedPairs()).isLessThan(1_000_000);
+        });
   }
 
   /// The look-alikes lead by one household, so only a greedy that weighs prices starts on the

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.plan.Context;
@@ -45,6 +46,9 @@ final class PricedFollower {
 
   /// A plan that ignores costs may replace the best draft from 2% behind, so that needs this share.
   private static final double CLOSE = 0.97;
+
+  /// Where runs are dear, the worths of those that are followed differ by this factor.
+  private static final double APART = 1.25;
 
   sealed interface Result {}
 
@@ -188,7 +192,7 @@ final class PricedFollower {
             .toList();
     List<Trail> open = new ArrayList<>();
     for (double worth : fitter.worths().tried(this::isBarred)) {
-      if (!finished.contains(worth) && draft.mindsTies(worth)) {
+      if (!finished.contains(worth) && draft.mindsTies(worth) && !isSpared(worth, open)) {
         old.stream()
             .filter(trail -> trail.worth() == worth)
             .findAny()
@@ -202,6 +206,14 @@ final class PricedFollower {
         Memory.Use.RACE,
         drafts + (Rivals.BYTES_EACH + Trail.BYTES_EACH * (open.size() + 2L)) * rivals.count());
     return !open.isEmpty();
+  }
+
+  /// The bisection's last runs are nearly the same. With large picks, they would use up the
+  /// allowance before any run had ended, so one stands for those near it.
+  private boolean isSpared(double worth, List<Trail> open) {
+    return draft.pairsOf(draft.picks()) > context.budgets.cheapPairs()
+        && Stream.concat(finished.stream(), open.stream().map(Trail::worth))
+            .anyMatch(other -> worth < APART * other && other < APART * worth);
   }
 
   private boolean isBarred(double worth) {
