@@ -14,7 +14,7 @@ then. [The manual](../README.md#documentation) describes it as it is. [Bugs](#bu
 | Interfaces | [loading](loading.md), [stray lines](stray-lines.md), [folders and formats](folders-and-formats.md), [the Kafka consumer](kafka-consumer.md), [reading batches](csv-parsing.md), [unmatched names](unmatched-and-cluster-names.md), [running nodes](running-nodes.md), [loading from S3](loading-from-s3.md), [tokens for teams](team-tokens.md), [Kubernetes](kubernetes.md) |
 | Testing | [fault tests](fault-tests.md), [simulation](simulation.md), [the workload](workload.md), [the test of work](test-of-work.md), [bands](bands-in-the-benchmark.md) |
 | The code | [the server's size](server-size.md) |
-| 0.9.0 | [holding expiry when the date jumps](date-jumps.md), [one form for each length of digest](digest-forms.md), [counting failure domains](failure-domains.md), [inputs whose bytes have two readings](inputs-with-two-readings.md), [several selections, and words in any Unicode form](several-selections.md), [cheaper counts](cheaper-counts.md), [a dual bound before the challenge](dual-bound.md), [saving erasures in the backups' place](erasures-in-the-place.md), [two shapes that the benchmark lacked](like-and-crowd.md), [one follower, with sums at the groups](one-follower.md), [trimming the solver](solver-trims.md), [vector loops in the read path](vector-reads.md), [figures on the way to 0.9.0](figures-0.9.0.md), [one test for every size](a-test-for-every-size.md), [bitmaps and pieces in the cache](bitmaps-and-pieces.md), [what is neither solving nor reading](costs-of-a-call.md), [days from a column, and Delta's change feed](days-and-change-feeds.md), [the history of changes](history-of-changes.md), [reading from the near site](near-replicas.md), [overtaken batches keep their blocks](overtaken-blocks.md), [quick repairs, and not too many](quick-repair.md), [refusing at once](refusing-at-once.md), [restarting while a node is down](restarts-with-a-node-down.md), [segments like a seed](segments-like-a-seed.md), [slow links](slow-links.md), [the solver on live data](solver-on-live-data.md), [spools: a missing replica holds back only its own group](spools.md), [the tail of crowded and priced plans](tail-of-dear-plans.md), [ticks, and applying snapshots together](ticks.md), [what corrections cost](cost-of-corrections.md), [a gateway that starts](catching-up.md), [dear plans first](dear-plans-first.md), [the dearest plans of the benchmark](dearest-plans.md), [the fault runs of 0.9.0](fault-runs-0.9.0.md), [flat runs, from a real disk](flat-runs.md), [merging replies at the hubs](merging-at-hubs.md), [reads, merges and caches on two processors](reads-on-two-processors.md), [regrouping: a second set of groups on the same log](regrouping.md), [sign-on](sign-on.md), [upgrading a failure domain at a time](upgrading-by-domain.md), [choosing lists or rows from a disk](costs-on-a-disk.md), [the estimate for production](production-estimate.md), [late queues](late-queues.md), [following the yardstick](priced-follower.md), [old code that stays](old-code.md) |
+| 0.9.0 | [holding expiry when the date jumps](date-jumps.md), [one form for each length of digest](digest-forms.md), [counting failure domains](failure-domains.md), [inputs whose bytes have two readings](inputs-with-two-readings.md), [several selections, and words in any Unicode form](several-selections.md), [cheaper counts](cheaper-counts.md), [a dual bound before the challenge](dual-bound.md), [saving erasures in the backups' place](erasures-in-the-place.md), [two shapes that the benchmark lacked](like-and-crowd.md), [one follower, with sums at the groups](one-follower.md), [trimming the solver](solver-trims.md), [vector loops in the read path](vector-reads.md), [figures on the way to 0.9.0](figures-0.9.0.md), [one test for every size](a-test-for-every-size.md), [bitmaps and pieces in the cache](bitmaps-and-pieces.md), [what is neither solving nor reading](costs-of-a-call.md), [days from a column, and Delta's change feed](days-and-change-feeds.md), [the history of changes](history-of-changes.md), [reading from the near site](near-replicas.md), [overtaken batches keep their blocks](overtaken-blocks.md), [quick repairs, and not too many](quick-repair.md), [refusing at once](refusing-at-once.md), [restarting while a node is down](restarts-with-a-node-down.md), [segments like a seed](segments-like-a-seed.md), [slow links](slow-links.md), [the solver on live data](solver-on-live-data.md), [spools: a missing replica holds back only its own group](spools.md), [the tail of crowded and priced plans](tail-of-dear-plans.md), [ticks, and applying snapshots together](ticks.md), [what corrections cost](cost-of-corrections.md), [a gateway that starts](catching-up.md), [dear plans first](dear-plans-first.md), [the dearest plans of the benchmark](dearest-plans.md), [the fault runs of 0.9.0](fault-runs-0.9.0.md), [flat runs, from a real disk](flat-runs.md), [merging replies at the hubs](merging-at-hubs.md), [reads, merges and caches on two processors](reads-on-two-processors.md), [regrouping: a second set of groups on the same log](regrouping.md), [sign-on](sign-on.md), [upgrading a failure domain at a time](upgrading-by-domain.md), [choosing lists or rows from a disk](costs-on-a-disk.md), [the estimate for production](production-estimate.md), [late queues](late-queues.md), [following the yardstick](priced-follower.md), [old code that stays](old-code.md), [the independent check of 0.9.0](check-of-0.9.0.md) |
 | Past figures | [the baseline](00-baseline.md), [going up in size](scale.md), [0.3.0](figures-0.3.0.md), [0.5.0 and 0.6.0](figures-0.5.0-and-0.6.0.md), [on the way to 0.7.0](figures-0.7.0.md), [what the fixes of 0.8.0 cost](figures-0.8.0.md), [one dense replica](figures-of-one-dense-replica.md), [many machines, up to 0.5.0](figures-on-many-machines-0.5.0.md) |
 
 Older entries use words that the code has since dropped:
@@ -536,3 +536,52 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A regrouping filled a heap, and stopped ingest](bugs/regrouping-fills-a-heap.md)
 - [Two of three voters could miss a node that was added](bugs/two-voters-miss-an-added-node.md)
 - [The benchmark pinned a number that was never used](bugs/benchmark-pinned-a-number-never-used.md)
+- [A drain removed the way out of a notice](bugs/a-drain-removed-the-way-out-of-a-notice.md)
+- [The alerts for a dead cluster cleared after a day](bugs/alerts-clear-after-a-day.md)
+- [A backup could name a snapshot that was not marked](bugs/backup-of-an-unmarked-snapshot.md)
+- [`configure` reset the pods' JVM options](bugs/configure-resets-the-pods-options.md)
+- [A pod whose line was corrected started under its old name](bugs/corrected-pod-starts-as-its-typo.md)
+- [The demo told its user to run `init`, or to restore the voters' disks](bugs/demo-asks-for-init.md)
+- [`drain` crashed if its node was forgotten meanwhile](bugs/drain-crashes-if-its-node-is-forgotten.md)
+- [Tables were never mended if a segment had gained pairs and lost them since they were saved](bugs/emptied-segment-stops-the-mend-of-tables.md)
+- [Tables whose erasures were overwritten alike in every copy were not mended](bugs/erasures-overwritten-alike-lose-a-group.md)
+- [Evening out could leave a node nearly full](bugs/evening-out-fills-a-disk.md)
+- [If every voter missed some node, the leader's counted as dead](bugs/every-voter-misses-a-node.md)
+- [Some tables could never be mended once their checksum was lost](bugs/false-bucket-hides-real-ones.md)
+- [A fast leader refused valid tokens just after `upgrade`](bugs/fast-leader-refuses-tokens-at-the-upgrade.md)
+- [A flag that was split over parts was ignored](bugs/flag-split-over-parts-is-ignored.md)
+- [`forget` took the last gateway that ran](bugs/forget-takes-the-last-running-gateway.md)
+- [Four small faults in messages](bugs/four-misleading-messages.md)
+- [Four files were misread without a word](bugs/four-quiet-misreadings.md)
+- [A gateway that restarted beside a dead shard node stayed `catching up`](bugs/gateway-catching-up-beside-a-dead-node.md)
+- [Two copies stayed different for as long as the third holder was down](bugs/healing-waits-for-a-dead-holder.md)
+- [`status` was healthy while a pinned exact count still changed](bugs/healthy-before-healing-ends.md)
+- [Two copies that hid many days, and had lost a few, replaced the sound one](bugs/hidden-days-and-a-few-lost-outvote-a-sound-copy.md)
+- [Included households made rivals look too dear](bugs/included-households-made-rivals-look-dear.md)
+- [One large segment stopped its rule's expiry for good](bugs/large-segment-stops-expiry.md)
+- [A line whose node never joined could not be taken back](bugs/line-that-never-joined-cannot-be-taken-back.md)
+- [A group was lost when every copy had lost its index](bugs/lost-index-loses-a-group.md)
+- [Voters that were added after an accepted loss waited for the gone nodes](bugs/new-voters-await-gone-nodes.md)
+- [Before `reach upgrade`, damage to every copy's index lost the group](bugs/no-spare-index-before-the-upgrade.md)
+- [Priced lists lacked what the yardstick's lowest worth picks](bugs/priced-lists-lacked-the-lowest-worth.md)
+- [A budget that buys a few large tied picks got 90% of its yardstick](bugs/priced-ties-among-a-few-large-picks.md)
+- [A pursuit did not start, or gave up at once, far under its limit](bugs/pursuit-skips-or-quits-under-its-limit.md)
+- [A rate card saved prices that had ended](bugs/rate-card-saves-ended-prices.md)
+- [A gateway was ready while it counted its sizes afresh](bugs/ready-while-counting-sizes-afresh.md)
+- [A test of reverts raced the pin period](bugs/refresh-test-races-the-pin-period.md)
+- [Refused batches held erasures back](bugs/refused-batches-hold-erasures-back.md)
+- [A revert that was refused for room kept its load](bugs/refused-revert-keeps-its-load.md)
+- [Removals and erasures filled the shards' disks for good](bugs/removals-and-erasures-fill-shard-disks.md)
+- [A restore filled the disks with changes that nobody could pin](bugs/restore-keeps-changes-for-pins.md)
+- [A restore replaced `--pin-seconds 3600`](bugs/restore-replaces-a-chosen-hour.md)
+- [A restore waited for ever on a sweep that had no room](bugs/restore-waits-for-a-sweep-without-room.md)
+- [A list could not name a deleted child segment](bugs/retired-child-segment-is-refused.md)
+- [Rows that all lacked consent loaded as adds](bugs/rows-that-all-lack-consent-load.md)
+- [During an upgrade, a second backup of a snapshot looked like a roll-back](bugs/second-backup-of-a-snapshot-shows-a-roll-back.md)
+- [Expiry was not judged against the shards' disks](bugs/sweeps-fill-shard-disks.md)
+- [A group was lost when every copy had damage in both its tables and an old load](bugs/tables-and-loads-wait-for-each-other.md)
+- [Too few log nodes stopped all batches, with no critical alert](bugs/too-few-log-nodes-raise-no-adds-alert.md)
+- [A second copy of a folder ran on once three founders were gone](bugs/twin-runs-once-three-founders-are-gone.md)
+- [`undrain` of a mistyped name ran for 30 s, and blamed the gateways](bugs/undrain-of-an-unknown-name-hangs.md)
+- [An S3 session token with a line break was printed in an error](bugs/wrapped-session-token-is-printed.md)
+- [Queries got wrong sizes while copies were healed](bugs/wrong-sizes-while-groups-heal.md)

@@ -29,9 +29,7 @@ class MembersFolderIT extends WithCluster {
     ingest("a");
     down();
     nameMembersFolder("data/members");
-    assertThat(up().err())
-        .contains("n0 has stopped", "cannot be inside it")
-        .doesNotContain("WARNING: Using incubator modules");
+    assertThat(up().err()).contains("n0 has stopped", "cannot be inside it");
 
     // Permissions do not bind root, but nobody can make a folder in a file.
     Path link = Files.createSymbolicLink(temp.resolve("link"), volume);

@@ -1,11 +1,13 @@
 package reach.ops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.client.ReachClient;
 import reach.cluster.Member;
 import reach.cluster.Role;
@@ -69,6 +71,24 @@ final class ThreeVotersIT extends WithRollback {
     restoreImages("old", 1);
     start(1);
     awaitCount(8, "early", "late", "later", "latest");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the two that are down would later vouch for marks on a node that they do not know",
+      withExceptions = AssertionError.class)
+  void anAddedNodeBringsIngestBackWhileTwoOfFourAreDown() throws Exception {
+    foundAndStop(4);
+    up().succeeded();
+    kill(2, 3);
+    addLogNode();
+    awaitCause(4, "ready");
+
+    try (var client =
+        new ReachClient(folder().blueprint().urls().subList(0, 1), folder().token())) {
+      byte[] csv = "segment,household\nlate,late-1\n".getBytes(UTF_8);
+      assertThatCode(() -> client.ingest(csv, Duration.ofSeconds(15))).doesNotThrowAnyException();
+    }
   }
 
   private void addLogNode() throws Exception {
