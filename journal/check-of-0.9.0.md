@@ -24,8 +24,12 @@ Each began with 1.5M pairs. The faults were kills, pauses, cuts, power losses, o
 |---|---|---|---|---|---|---|
 | `83ff8b26` | five of 7 nodes, 2 | 300 | 12,395 | 1,886 | 6 | No promise broke. It is marked as failed, since the recorder misread the JSON of seven goals. They were judged from the record, and were right. |
 | that, with the fix below | three of 4 nodes, 1 | 300 | 13,336 | 1,450 | 3 | No promise broke. |
+| the same | five of 7 nodes, 4 | 240 | 11,593 | 1,885 | 6 | No promise broke. |
+| the same | three of 4 nodes, 3 | 135 | 16,067 | 2,731 | 0 | Failed, by two mistakes of the recorder after the halt below. It tried `--take-over` with a backup token, and forgot an open load, for which a regrouping rightly waited. No answer was wrong. |
+| the same | the same, with the recorder mended | 55 | 2,730 | 238 | 0 | No promise broke, through that halt, its remedy and a restore. |
 
 The worst plan reached 99.4% of exact greedy, and the worst reach was 0.56% off.
+Of 22 lies that were planted in the first record, the new checks caught 21. The other emptied a list that was already empty, and was caught once it was planted in a full one.
 
 ## What the trials found
 
@@ -35,4 +39,4 @@ Five small trials came first, on `df7f3c71`. Three failed.
 - **[A backup could name a snapshot that was not marked](bugs/backup-of-an-unmarked-snapshot.md).** That is fixed.
 - The checker took two tokens for one, though each lists its prefixes in its own order.
 
-Not tried: S3, deputies, hubs, relays, full disks, seeds large enough to be sampled, and the page.
+Not tried: cancelling a regrouping, S3, deputies, hubs, relays, full disks, seeds large enough to be sampled, and the page.
