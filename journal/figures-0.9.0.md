@@ -196,3 +196,169 @@ In the last run, 32 answers of each mix were compared with exact greedy. The wor
 
 `BenchIT` runs the second row's command. On two cores it failed twice, with waits of 17 and 24 s, because no plan ended in its window.
 Many threads' stacks were then in the vector loops, so the likely cause is the Vector API before it is compiled. That was not shown. Loads of 2B pairs on 32 cores took 4% to 11% less CPU than 0.8.0's.
+
+At `74b2465f`, which has the cache and keeps a starting node with few cores to the scalar loops, the second row's waits were 4.2 and 3.8 s, against 0.8.0's 2.5 and 7.0 in alternating runs. So that gap is gone. The load was not timed again.
+
+## Every other shape
+
+The commands are those for 2B pairs, with 200M pairs, windows of 15 and 10 s, and the seeds 41301 to 41307 in the table's order. Each build ran once on each shape, alternately, and only the newer has the ahead-of-time cache.
+No run had a refusal or a broken promise, and none was repeated. Each cell gives 0.8.0, and then `74b2465f`.
+
+| | deep | gentle | flat | small | sparse | like | crowd |
+|---|---|---|---|---|---|---|---|
+| core-seconds that the host held back | 37, 212 | 20, 53 | 15, 27 | 4, 7 | 15, 253 | 141, 103 | 98, 131 |
+| plans a second | 89, 102 | 65, 84 | 52, 60 | 80, 194 | 43, 97 | 62, 139 | 32, 35 |
+| their ratio | **1.15** | 1.29 | **1.15** | 2.4 | 2.2 | 2.3 | 1.1 |
+| p99 wait, s | 1.5, 1.3 | 2.7, 2.1 | 3.1, 3.1 | 2.1, 0.69 | 3.1, 1.7 | 2.8, 1.0 | 8.1, 6.8 |
+| median wait, s | 0.88, 0.79 | 1.2, 0.89 | 1.5, 1.2 | 0.98, 0.41 | 1.8, 0.79 | 1.2, 0.57 | 2.6, 2.0 |
+| longest wait since the load, s | 3.4, 6.2 | 10.1, 6.0 | 5.4, 6.1 | 7.4, 6.0 | 5.5, 4.2 | 6.5, 6.8 | 10.9, 8.2 |
+| core-ms a plan, with ingest | 267, 228 | 382, 275 | 471, 415 | 309, 126 | 577, 243 | 391, 167 | 681, 617 |
+| rounds at the p99 | 9, 9 | 10, 9 | 10, 11 | 14, 5 | 17, 5 | 16, 5 | 20, 20 |
+| mean pairs scanned, millions | 3.4, 3.3 | 4.5, 4.0 | 5.7, 6.0 | 7.4, 3.0 | 11.7, 6.5 | 9.0, 3.5 | 6.0, 5.6 |
+| mean wait for the sizes, ms | 56, 190 | 28, 207 | 36, 214 | 46, 91 | 54, 222 | 74, 181 | 27, 191 |
+| p99 of acknowledgements, ms | 306, 374 | 240, 451 | 255, 275 | 240, 466 | 256, 713 | 746, 287 | 286, 300 |
+| core-seconds to load | 702, 608 | 518, 574 | 533, 578 | 565, 611 | 596, 643 | 589, 636 | 489, 600 |
+| every target new: plans a second | 139, 138 | 69, 99 | 86, 111 | 77, 140 | 41, 75 | 67, 118 | 66, 92 |
+| their ratio | **1.0** | 1.4 | 1.3 | 1.8 | 1.8 | 1.8 | 1.4 |
+| its p99, s | 1.1, 1.1 | 2.2, 1.5 | 2.0, 1.5 | 1.7, 0.92 | 3.0, 1.6 | 2.1, 1.1 | 3.0, 2.8 |
+| worst quality of `74b2465f`, of 32 answers a mix | 99.0% | 97.8% | 99.0% | 99.0% | 99.0% | 98.2% | 99.4% |
+
+- **Data with long rows gains little, and the bold ratios miss the aim of 1.25.** Deep, gentle, flat and crowd have 1,000 segments a household or more, and their rounds and scanned pairs are about what they were. That is the data most like production's. The host was busier in the deep run of the new build, and an earlier quiet pair gave 1.5.
+- **Short rows give over twice the plans,** in a third of the rounds at the p99.
+- **A load of 200M pairs takes 8% to 23% more CPU** on six shapes of seven, though loads of 2B took less. Compiling is a suspect. It was not traced.
+
+### The peers
+
+`./reach bench peers --shape wide --pairs 2B --seed 41103 --threads 12` gave 1,253 core-ms a plan for exact greedy, and 403 for theta sketches. Theta's median quality was 99.6%, its worst 8%, and its worst reach error 1,221%.
+Reach took 386 on that seed: 0.31 of exact greedy and 0.96 of theta, against goals of 0.05 and 0.25. The deep peers ran beside them, which may have made them dearer, and were cut off after four minutes with no result.
+
+### Other paths
+
+`./reach bench paths` ran last on three of those clusters. Each cell has the median of five calls in ms, for 0.8.0 and then `74b2465f`. The host was busy in the new build's runs on deep and sparse data.
+
+| path | deep | small | sparse |
+|---|---|---|---|
+| snapshot | 6.39, 11.7 | 11.0, 8.56 | 9.79, 11.8 |
+| reach of 300 | 30.6, 29.7 | 32.1, 21.9 | 51.2, 33.0 |
+| reach of 3,000 | 30.6, 30.6 | 29.4, 31.8 | 95.0, 77.3 |
+| reach of 30,000 | 104, 147 | 96.7, 116 | 178, 157 |
+| reach of 100,000 | 239, 321 | 217, 270 | 156, 175 |
+| exact reach of 300 | 10.4, 12.1 | 10.4, 13.6 | 19.0, 18.3 |
+| exact reach of 3,000 | 19.5, 27.1 | 17.5, 22.0 | 57.0, 53.8 |
+| exact reach of 30,000 | 88.6, 128 | 96.4, 94.9 | 117, 127 |
+| exact reach of 100,000 | 213, 331 | 225, 233 | 155, 138 |
+| plan, k 10 | 62.9, 72.7 | 55.6, 69.6 | 127, 243 |
+| plan, k 300 | 63.7, 81.8 | 540, 59.2 | 241, 260 |
+| plan, k 3,000 | 187, 341 | 279, 205 | 409, 416 |
+| plan, k 10,000 | 367, 633 | 1658, 1256 | 2165, 2310 |
+| exact plan, k 300 | 59.4, 65.3 | 577, 49.8 | 266, 248 |
+| exact plan, k 3,000 | 170, 299 | 256, 184 | 467, 424 |
+| plan from 5,000 | 64.3, 74.5 | 37.4, 34.7 | 209, 96.4 |
+| plan from 50,000 | 783, 204 | 117, 98.8 | 243, 153 |
+| plan from 100,000 | 282, 261 | 158, 155 | 249, 157 |
+| batch of 10 | 26.6, 29.1 | 22.9, 26.6 | 33.5, 34.6 |
+| batch of 100 | 23.1, 23.7 | 21.8, 22.7 | 22.6, 33.8 |
+| batch of 1,000 | 31.3, 28.1 | 24.0, 24.0 | 27.4, 28.4 |
+| batch of 10,000 | 36.8, 30.5 | 27.1, 25.3 | 36.8, 32.4 |
+| batch of 100,000 | 65.8, 57.3 | 47.6, 48.7 | 50.2, 62.9 |
+| batch of 1M | 277, 293 | 243, 259 | 248, 350 |
+| plan pinned before those | 89.9, 214 | 556, 50.2 | 257, 310 |
+| plan pinned halfway back | refused, refused | refused, 433 | refused, refused |
+| rollout and first plan | 151, 119 | 643, 67.8 | 286, 272 |
+
+The refused pins had probably outlived the clusters' 60 s; the reason was not kept.
+
+**These runs do not show that no call is slower.** A reach of 100,000 segments took 1.1 to 1.3 times as long in all three pairs, a plan of 10 picks 1.2 to 1.9 times, and batches of 10, 100 and 1M rows up to 1.2, 1.5 and 1.4 times. On deep data, large counts and plans took 1.3 to 1.8 times as long, and the pinned plan 2.4. None of that was traced. In the one quiet pair, no call took over 1.31 times as long.
+
+Three alternating runs of `a8670686` on two busy cores, with 10M wide pairs, had no call slower in every pair but the smallest batch, the exact reach of 300 and the plan from 50,000, by about a fifth. There the plan of 10 picks was no slower.
+
+## Beside the baseline
+
+**Today's benchmark cannot drive `330a4ddc`:** its client calls `GET /v1/fence`, which the baseline lacks. But the baseline's own benchmark drives both builds, with the data that is now called `classic-wide`.
+No quiet machine was free for that, so these runs had two cores of a busy one. **They do not show the gain at the main job's size,** for which the last figures are [those of 0.3.0](figures-0.3.0.md#against-earlier-versions).
+
+```sh
+git worktree add ../old 330a4ddc
+../old/reach bench --checkout . --dir D --nodes 3 --shards 60 --shape wide --pairs 20M --seed 41401 --planners 8 --ingest 100k \
+  --load-senders 4 --warmup 30 --seconds 20 --check-answers 12 --check-seconds 0    # and the same with --checkout ../old
+```
+
+| alternately | the baseline | `74b2465f` |
+|---|---|---|
+| plans a second | 2.5, 1.1, 3.1 | **0.2,** 3.5, 6.6 |
+| p99 wait, s | 19.9, 39.1, 4.5 | **39.1,** 8.4, 4.3 |
+| refusals of plans | 0, 1, 0 | **4,** 0, 0 |
+| ingest, pairs a second | 100k, 93k, 0 | 90k, 103k, 103k |
+| core-seconds to load | 77, 78, 64 | 115, 104, 100 |
+| worst quality, of 12 answers a run | 98.9%, 99.1%, 99.1% | 99.6%, 99.6%, 99.4% |
+
+In the baseline's third run ingest stalled, so its plans had the cores to themselves. In the release's first, ingest alone took 1.5 of the two cores, and the plans starved. Neither was traced. No promise was broken.
+
+## What the manual gave for earlier releases
+
+These were not measured again for 0.9.0, except as above. Rows that name no commit are of 0.8.0, and the other figures are from before 0.7.0's last changes to the planner. A † marks a run in which other tenants took some of the host's cores.
+
+| pairs | shape | p99 wait, s | median, s | longest, s | plans a second | p99 with every target new, s |
+|---|---|---|---|---|---|---|
+| 200M | gentle | 2.2 | 0.95 | 15.1 | 78 | 2.1 |
+| | flat | 3.1 | 1.5 | 7.5 | 50 | 3.8 |
+| | small | 2.8 | 1.3 | 4.1 | 58 | 2.0 |
+| 2B | wide | 6.1 | 3.1 | 11.0 | 24 | 10.7 |
+| | small | 6.0 | 2.8 | 11.7 | 27 | 19.3 |
+| 2B, `d29ef929` | deep | 2.8 | 1.7 | 5.3 | 44 | 4.9 |
+| | sparse | 2.9 | 1.6 | 4.7 | 47 | 6.0 |
+| 2B, `6408511c` | gentle | 8.7 | 3.1 | 13.6 | 24 | 5.1 |
+| | flat | 7.5 | 3.5 | 11.6 | 22 | 9.7 |
+
+### The peers
+
+The goals for a plan's CPU at 2B pairs are a twentieth of exact greedy's and a quarter of theta sketches'. **Only the second is met, and only on deep data.**
+
+The [peers](../docs/benchmark.md#peers) answered 100 questions of the standard mix, with `./reach bench peers --shape wide --pairs 2B --threads 8`. Both shapes ran at once, which may make them dearer.
+Reach's figures are of that earlier planner's runs, which had another seed, less what ingest alone takes.
+
+| core-ms a plan | wide | deep |
+|---|---|---|
+| Reach | 278 | 384 |
+| exact lazy greedy | 1,019 | 2,519 |
+| theta sketches, lgK 12 | 389 | 6,364 |
+| Reach over exact greedy (goal 0.05) | **0.27** | **0.15** |
+| Reach over theta sketches (goal 0.25) | **0.71** | 0.06 |
+| theta sketches' worst quality | 59% | 29% |
+| theta sketches' worst reach error | 116% | 225% |
+
+### Failures at peak
+
+These ran on 200M wide pairs under the full load. [`scripts/measure`](../docs/benchmark.md) plays all but the change of voters, which used `reach voter replace`.
+
+| commit | event | time-weighted p99, s | refusals of plans |
+|---|---|---|---|
+| `e7e2ac81` | none | 1.3 | 0 |
+| | a shard node is paused, slowed or killed | 1.1, 1.0, 1.3 | 0 |
+| | a log node | 1.2, 1.8, 1.4 | 0 |
+| | a gateway | 2.4, 3.0, 1.5 | 0 |
+| | the catalog's leader † | **4.5, 4.6,** 4.2 | 0 |
+| | one planner: alone, and beside another token's 64 plans † | 0.8, **2.2** | 0 |
+| | every node is killed and started † | **38** | 0 |
+| `87da3d64` | none † | 1.9 | 0 |
+| | the leader's failure domain of five nodes is lost | 1.8 | 0 |
+| | all five voters are replaced † | 2.1 | 0 |
+| | a bulk load, which ran at 1.4M pairs a second † | 2.7 | 0 |
+| `e214be53` | 800 planners | 14, 12, 8.3 | 0, **40,** 0 |
+
+Bold figures miss their goals. A failure or a bulk load should add at most 3 s, a crowd wait at most 30 s, another token at most double a wait, and a start take 20 s.
+
+Replacing the voters and the bulk load each took 43 s, of which about the first 30 and 20 were measured. A rolling restart under this load has no figure.
+
+### Features
+
+These ran at `87da3d64` † on 2B wide pairs, all under [a rule of expiry](../docs/expiry.md), and while a sweep was under way. The first three rows are of nine calls, one at a time and with no ingest. A plain plan then had a median of 67 ms.
+
+| task | result | goal |
+|---|---|---|
+| a search of 4M names | median 170 ms, longest **285** | 200 ms |
+| a breakdown of a plan of about 300 picks | median 36 ms, longest 64 | the time of one plan |
+| a plan with a budget | median 182 ms, longest **757** | the time of three plans |
+| `reach describe` of 4M names and prices, under the full load | **31 s** | 20 s |
+| the plans' p99 before and during a sweep, under the full load | 3.0 s, 2.8 s | half more at most |
+| expiring a thirtieth of the pairs | about 15 minutes, estimated from a tenth of a sample in 87 s | an hour |
