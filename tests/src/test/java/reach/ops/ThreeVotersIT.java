@@ -48,9 +48,12 @@ final class ThreeVotersIT extends WithRollback {
     backUp("old", 1);
     up().succeeded();
     ingest("late");
+    awaitCount(4, "early", "late");
     kill(2, 3);
     addLogNode();
     awaitCause(4, "ready");
+    // Only a snapshot that was marked in time can be shown, and the next batch may make another.
+    awaitCount(4, "early", "late");
 
     try (var client =
         new ReachClient(folder().blueprint().urls().subList(0, 1), folder().token())) {
@@ -58,9 +61,9 @@ final class ThreeVotersIT extends WithRollback {
       assertThatThrownBy(() -> client.ingest(csv, Duration.ofSeconds(15)))
           .hasMessageContaining("three of n0, n1, n2, n3 must hear");
     }
-    awaitCount(4, "early", "late");
 
     start(3);
+    awaitCount(4, "early", "late");
     ingest("later");
     kill(3);
     ingest("latest");
