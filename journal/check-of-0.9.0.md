@@ -40,3 +40,18 @@ Five small trials came first, on `df7f3c71`. Three failed.
 - The checker took two tokens for one, though each lists its prefixes in its own order.
 
 Not tried: cancelling a regrouping, S3, deputies, hubs, relays, full disks, seeds large enough to be sampled, and the page.
+
+## Old data, the roll, and earlier bugs
+
+**Old data.** The real builds of 0.3.0, 0.5.0, 0.6.0, 0.7.0 and 0.8.0 each loaded 900,000 rows on six nodes, and were killed. From 0.5.0 on they also deleted a segment, erased households and made a backup.
+`ae6f605c` and `db060a35` then gave every segment's true count, and 31 true unions: at once, after `reach upgrade`, and after another kill. Each backup restored into other groups.
+
+**The roll.** A loaded cluster of 0.8.0 rolled to `c3cfeaaf` under kills, pauses and empty disks, with one node going back and forward again, and was upgraded. Its record broke no promise.
+
+**Earlier bugs.** Their 225 scripts ran once, without their controls: 183 on `ae6f605c` and 42 on `c3cfeaaf`. Of them 220 hold, one after a library that it lacked was installed.
+
+| the others | why |
+|---|---|
+| Three move the date by over two days. | That must now be confirmed. Copies that confirm it hold. |
+| One fakes the Kafka library. | Its stand-in lacks a class that the example imports, so it shows nothing. |
+| One kills a shard node whose group has no other place, and shows ingest stopping. | A limit. The only group's spool is the whole log, and fills the log node's 60 MB. |
