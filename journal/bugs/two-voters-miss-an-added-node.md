@@ -34,7 +34,8 @@ B, C and D give exactly the answers of a harmless restart, so no rule for the vo
 
 ## The price
 
-It applies only to three voters among four nodes or more. If fewer than three of the earlier nodes run, an added node does not bring ingest back, as it did in 0.8.0. One of them must be started, if only with an empty disk. Plans go on, and `status` names the nodes.
+It applies only to three voters among four nodes or more. If fewer than three of the earlier nodes run, an added node does not bring ingest back, as it did in 0.8.0. One of them must be started, if only with an empty disk. `status` names the nodes.
+Plans go on only while the newest snapshot is marked. A batch that comes before the leader has told the gateways can be committed and not acknowledged, and then stops them too. That is the likely reason why the process test failed once on busy cores. It now counts before that batch, and a second reader checked the change.
 A cluster with a drained voter keeps the rule of 0.8.0. That keeps all three voters on every list, so no list can run out of nodes.
 
 The first process test got a timeout where it expected the cause, since a batch waits silently for log nodes. So the leader now gives the cause, as for a batch that could not be served.

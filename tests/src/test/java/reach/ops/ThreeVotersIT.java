@@ -1,6 +1,7 @@
 package reach.ops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,9 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import reach.api.ReachRequest;
+import reach.api.Target;
+import reach.api.When;
 import reach.client.ReachClient;
 import reach.cluster.Member;
 import reach.cluster.Role;
@@ -48,7 +52,12 @@ final class ThreeVotersIT extends WithRollback {
     backUp("old", 1);
     up().succeeded();
     ingest("late");
-    awaitCount(4, "early", "late");
+    // Each gateway marks for itself, and only the first will be left.
+    var all = new ReachRequest(List.of("early", "late"), Target.EVERYONE, true, When.NOW);
+    try (var client =
+        new ReachClient(folder().blueprint().urls().subList(0, 1), folder().token())) {
+      assertThat(client.reach(all).reach()).isEqualTo(4);
+    }
     kill(2, 3);
     addLogNode();
     awaitCause(4, "ready");
