@@ -41,12 +41,19 @@ Five small trials came first, on `df7f3c71`. Three failed.
 
 Not tried: cancelling a regrouping, S3, deputies, hubs, relays, full disks, seeds large enough to be sampled, and the page.
 
+## After the last fixes
+
+The check ran again on `db060a35`, which has the release's product code. With five voters and seed 4122, every promise held. A first run of seed 4123 was void, as its files were deleted under it.
+
+**With three voters and seed 4123, one of 1,515 checks of repeated keys failed.** The catalog had halted as above, and the remedy renamed the cluster between two repeats of one erasure. Both answers had the same snapshot and counts, but an erasure's ID contains the cluster's name.
+That name is there so that IDs from before an accepted loss are refused. So we changed neither it nor the checker, did not run the seed again, and list it as a known issue. No other check failed.
+
 ## Old data, the roll, and earlier bugs
 
 **Old data.** The real builds of 0.3.0, 0.5.0, 0.6.0, 0.7.0 and 0.8.0 each loaded 900,000 rows on six nodes, and were killed. From 0.5.0 on they also deleted a segment, erased households and made a backup.
 `ae6f605c` and `db060a35` then gave every segment's true count, and 31 true unions: at once, after `reach upgrade`, and after another kill. Each backup restored into other groups.
 
-**The roll.** A loaded cluster of 0.8.0 rolled to `c3cfeaaf` under kills, pauses and empty disks, with one node going back and forward again, and was upgraded. Its record broke no promise.
+**The roll.** A loaded cluster of 0.8.0 rolled to `c3cfeaaf` under kills, pauses and empty disks, with one node going back and forward again, and was upgraded. Its record broke no promise, and nor did a second roll, to `db060a35`.
 
 **Earlier bugs.** Their 225 scripts ran once, without their controls: 183 on `ae6f605c` and 42 on `c3cfeaaf`. Of them 220 hold, one after a library that it lacked was installed.
 
