@@ -272,6 +272,26 @@ The refused pins had probably outlived the clusters' 60 s; the reason was not ke
 
 Three alternating runs of `a8670686` on two busy cores, with 10M wide pairs, had no call slower in every pair but the smallest batch, the exact reach of 300 and the plan from 50,000, by about a fifth. There the plan of 10 picks was no slower.
 
+## The release
+
+The command is the first one above, with the seed 41559. The new build had its ahead-of-time cache, which 0.8.0 cannot make. No run had a refusal or a broken promise, and none was repeated.
+
+| 200M wide pairs | 0.8.0 | `61eec897` |
+|---|---|---|
+| core-seconds that the host held back | **1,287, 1,350,** 29 | 156, 28, 99 |
+| p99 wait, s | 7.16, 9.87, 3.04 | 2.34, 1.09, 1.24 |
+| median wait, s | 2.60, 5.38, 1.69 | 0.76, 0.62, 0.72 |
+| longest wait, s | 8.7, 10.8, 3.5 | 3.0, 2.1, 1.7 |
+| plans a second | 25, 14, 47 | 92, 126, 110 |
+| core-ms a plan, less ingest | 561, 280, 348 | 176, 146, 152 |
+| rounds at the p99 | 14, 14, 14 | 7, 7, 7 |
+| p99 of acknowledgements, ms | 849, 927, 239 | **1,576,** 225, 301 |
+| cores of ingest alone | 7.5, 13.5, 8.6 | 6.4, 6.0, 6.9 |
+| worst quality, of 545 to 1,032 answers a run | 98.3%, 98.3%, 98.2% | 98.8%, 98.3%, 98.3% |
+| worst error | 0.27%, 0.28%, 0.28% | 0.56%, 0.69%, 0.61% |
+
+**A ratio of medians would flatter the release,** since the host disturbed two of 0.8.0's runs. The two equally quiet runs give 2.7 times the plans, at 0.36 of the p99. The release's median gives 2.4 times that run's plans, where the aim is 2.5.
+
 ## Beside the baseline
 
 **Today's benchmark cannot drive `330a4ddc`:** its client calls `GET /v1/fence`, which the baseline lacks. But the baseline's own benchmark drives both builds, with the data that is now called `classic-wide`.
