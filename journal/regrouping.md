@@ -75,7 +75,15 @@ Only the stages' lengths were kept. Each run reached 24 nodes and 8 groups, and 
 | draining to 6 | 64, and two cut off | all cut off |
 | core-seconds that the host held back | 1, 1,054, 482 | 5, 1,808, 1,311 |
 
-A smaller run did finish: 6 nodes to 12, and 2 groups to 4, with 2M pairs, 2 planners and 10,000 changes a second, on three cores of a busy machine. It had no refusal and no broken promise, in 50 checked answers and 64 pinned repeats.
+**With time enough, the release met the limit.** This is one run of those commands on `db060a35`, on 32 quiet cores. It had no refusal and no broken promise, in 123 checked answers and 64 pinned repeats. The longest wait was 1.2 s over the longest at rest.
+
+| | 6 nodes | growing to 24 | to 8 groups | 8 groups | to 2 groups | 2 groups | draining | 6 nodes |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| seconds | 7 | 16 | 34 | 7 | 79 | 7 | 69 | 7 |
+| p99 wait, ms | 275 | 478 | 715 | 981 | 592 | 488 | 738 | 544 |
+| longest | 498 | 1,014 | 1,571 | 1,273 | 1,667 | 818 | 1,532 | 814 |
+
+A smaller run came before it: 6 nodes to 12, and 2 groups to 4, with 2M pairs, 2 planners and 10,000 changes a second, on three cores of a busy machine. It had no refusal and no broken promise, in 50 checked answers and 64 pinned repeats.
 
 | ms | 6 nodes | growing | to 4 groups | 4 groups | to 2 groups | 2 groups | draining | 6 nodes |
 |---|---:|---:|---:|---:|---:|---:|---:|---:|
