@@ -11,7 +11,7 @@ import static reach.base.Checks.require;
 /// @param solver the version of the picking method
 public record SketchSpec(
     long seed, int coveredHouseholds, int degreeCap, int sketchPairs, int solver) {
-  public static final int SOLVER_VERSION = 9;
+  public static final int SOLVER_VERSION = 10;
 
   public static final int MAX_SKETCH_PAIRS = 4_000_000;
 
