@@ -8,7 +8,11 @@ public final class Allowance {
   /// Following ends after so many legs.
   public static final int MOST_LEGS = 40;
 
-  /// Or after this many times [reach.plan.Budgets#cheapPairs].
+  /// Or after this many times [reach.plan.Budgets#trialPairs].
+  private static final double LIMIT = 16;
+
+  /// A plan that is known to be behind, or that sketches cannot settle, may take this many times
+  /// [reach.plan.Budgets#cheapPairs].
   static final double MOST_COST = 800;
 
   /// The first sprint costs this many times [reach.plan.Budgets#cheapPairs], and each later one
@@ -20,10 +24,21 @@ public final class Allowance {
   private static final double OF_THE_SUMS = 1 / 6.0;
 
   private final Context context;
+  private final double limit;
   private double spent;
 
   public Allowance(Context context) {
+    this(context, LIMIT * (double) context.budgets.trialPairs());
+  }
+
+  private Allowance(Context context, double limit) {
     this.context = context;
+    this.limit = limit;
+  }
+
+  /// See [#MOST_COST].
+  static Allowance raised(Context context) {
+    return new Allowance(context, MOST_COST * context.budgets.cheapPairs());
   }
 
   /// What fetching some columns costs.
@@ -40,9 +55,14 @@ public final class Allowance {
     spent += cost;
   }
 
+  /// Whether so much more work would be within the limit. It counts nothing.
+  public boolean hasRoomFor(double cost) {
+    return spent + cost + Race.costOfTarget(context) <= limit;
+  }
+
   /// Counts a round, and says whether it may be asked.
   public boolean affords(double cost) {
     spent += cost + Race.costOfTarget(context);
-    return spent <= MOST_COST * context.budgets.cheapPairs();
+    return spent <= limit;
   }
 }

@@ -74,7 +74,7 @@ public final class Follower {
   public Follower(Context context, Outcome plan, double degree) {
     this.context = context;
     this.degree = degree;
-    allowance = new Allowance(context);
+    allowance = Allowance.raised(context);
     problem = context.problem;
     order = Contenders.order(problem.byName());
     first = plan;
