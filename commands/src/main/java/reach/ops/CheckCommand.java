@@ -21,6 +21,7 @@ import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.log.LogNode;
 import reach.node.FolderLock;
+import reach.node.FolderOwner;
 import reach.node.NodeFile;
 import reach.shard.DiskStores;
 import reach.shard.ShardNode;
@@ -55,6 +56,7 @@ public final class CheckCommand implements Callable<Integer> {
     require(Files.isDirectory(config.data()), config.data() + " does not exist");
     PrintWriter out = spec.commandLine().getOut();
     try (var _ = FolderLock.share(config.data())) {
+      FolderOwner.requireOwn(config);
       report("history", () -> IncarnationTracker.verify(config));
       if (config.self().has(Role.CATALOG) || Voter.hasFiles(config)) {
         report("catalog", () -> Voter.verify(config));

@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.Change;
+import reach.cluster.NodeConfig;
 import reach.manifest.Slot;
+import reach.runtime.SystemDisk;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.store.Donors;
@@ -20,6 +23,7 @@ import reach.store.details.DetailMender;
 import reach.store.engine.LsmStore;
 import reach.store.engine.mend.Mender;
 import reach.store.engine.state.FileCheck;
+import reach.store.engine.state.IndexFormat;
 import reach.store.file.StoreFile;
 import reach.store.legacy.Conversion;
 
@@ -153,6 +157,20 @@ public final class DiskStores implements StoreOpener {
   @Override
   public Optional<byte[]> details(Path folder, String identity, DetailMender.Wanted wanted) {
     return Mender.details(folder, identity, wanted);
+  }
+
+  /// An index in a node's data folder that is whole, and names another cluster.
+  public static Optional<Path> ofAnotherCluster(NodeConfig config) throws IOException {
+    return new ReplicaFolders(new SystemDisk(), config.data())
+        .all().stream()
+            .flatMap(
+                folder -> Stream.of(IndexFormat.FILE, IndexFormat.SPARE_FILE).map(folder::resolve))
+            .filter(
+                index ->
+                    IndexFormat.identityIn(index)
+                        .filter(identity -> !ReplicaFolders.isOf(config.clusterId(), identity))
+                        .isPresent())
+            .findFirst();
   }
 
   /// Checks every byte of a store that no node has open, and changes nothing.

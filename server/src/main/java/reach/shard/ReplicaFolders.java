@@ -35,6 +35,18 @@ public final class ReplicaFolders {
     return clusterId + "/" + group;
   }
 
+  static boolean isOf(String clusterId, String identity) {
+    return identity.startsWith(clusterId + "/");
+  }
+
+  /// Every replica's folder, with those that are superseded or kept.
+  List<Path> all() throws IOException {
+    return disk.list(root).stream()
+        .filter(name -> NAME.matcher(name).matches() || isKept(name))
+        .map(root::resolve)
+        .toList();
+  }
+
   /// The folder that counts, for each group that has one.
   public SortedMap<Integer, Path> current() throws IOException {
     var folders = new TreeMap<Integer, Path>();

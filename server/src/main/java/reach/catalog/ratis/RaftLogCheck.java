@@ -30,6 +30,8 @@ import reach.io.SafeFiles;
 /// treats every disk as possibly old.
 final class RaftLogCheck {
   private static final Pattern TERM = Pattern.compile("(?m)^term=(\\d{1,18})$");
+  private static final Pattern GROUP =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
   private record Kept(
       RaftSegment segment,
@@ -57,11 +59,11 @@ final class RaftLogCheck {
     this.saved = saved;
     checkpoint = saved.head();
     logged = saved;
-    groupDir = raftDir.resolve(RatisSettings.groupId(clusterId).getUuid().toString());
+    groupDir = groupDir(raftDir, clusterId);
     current = groupDir.resolve("current");
     if (list(raftDir).stream()
         .anyMatch(path -> Files.isDirectory(path) && !path.equals(groupDir))) {
-      throw new Refusal(Reason.DAMAGED, raftDir + " holds another cluster's log");
+      throw new Refusal(Reason.DAMAGED, raftDir + " holds a folder that is not its log's");
     }
     segments = listSegments();
     if (!segments.isEmpty() && segments.getFirst().start() > checkpoint.index() + 1) {
@@ -72,6 +74,18 @@ final class RaftLogCheck {
       // The checkpoint was fetched from a leader, and covers or contradicts this whole log.
       kept.clear();
     }
+  }
+
+  private static Path groupDir(Path raftDir, String clusterId) {
+    return raftDir.resolve(RatisSettings.groupId(clusterId).getUuid().toString());
+  }
+
+  /// Ratis names a log's folder by a UUID, which is made from the cluster's ID.
+  static Optional<Path> ofAnotherCluster(Path raftDir, String clusterId) throws IOException {
+    return list(raftDir).stream()
+        .filter(path -> GROUP.matcher(String.valueOf(path.getFileName())).matches())
+        .filter(path -> !path.equals(groupDir(raftDir, clusterId)))
+        .findFirst();
   }
 
   /// The segments that are on the disk now, oldest first.

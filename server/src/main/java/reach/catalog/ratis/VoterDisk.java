@@ -91,6 +91,19 @@ public final class VoterDisk implements Closeable {
     SafeFiles.deleteTree(dir);
   }
 
+  /// A log or a whole checkpoint that is another cluster's. It changes nothing.
+  public static Optional<Path> ofAnotherCluster(Path dir, String clusterId) throws IOException {
+    Path checkpoint = dir.resolve(CHECKPOINT);
+    try {
+      if (!Checkpoint.ownerOf(Files.readAllBytes(checkpoint)).equals(clusterId)) {
+        return Optional.of(checkpoint);
+      }
+    } catch (IOException | Refusal _) {
+      // It is absent, or opening it will say what is wrong.
+    }
+    return RaftLogCheck.ofAnotherCluster(dir.resolve(RAFT), clusterId);
+  }
+
   /// Keeps what passes its checks, and sets the rest aside.
   public static VoterDisk open(Path dir, String clusterId) throws IOException {
     Files.createDirectories(dir);

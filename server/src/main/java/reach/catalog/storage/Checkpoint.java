@@ -59,25 +59,40 @@ public record Checkpoint(Lineage lineage, long names, byte[] state, List<Address
     return Checksum.seal(out.toBytes());
   }
 
-  /// Refuses as `DAMAGED`, or as `MISMATCH` for a whole file of another version.
+  /// Refuses as `DAMAGED`, or as `MISMATCH` for a whole file of another version or cluster.
   public static Checkpoint decode(byte[] file, String clusterId) {
-    WireReader in = new WireReader(Checksum.unseal(file, "the catalog's checkpoint"));
-    if (file.length < 2 * Integer.BYTES || in.readInt() != MAGIC) {
-      throw new Refusal(Reason.DAMAGED, "the catalog's checkpoint is another kind of file");
-    }
-    long version = in.readVarint();
-    if (version < 1 || version > VERSION) {
+    Start start = Start.of(file);
+    if (!start.owner.equals(clusterId)) {
       throw new Refusal(
           Reason.MISMATCH,
-          "the catalog's checkpoint has format version %d; this build reads 1 to %d"
-              .formatted(version, VERSION));
+          "the catalog's checkpoint is of cluster %s, not %s".formatted(start.owner, clusterId));
     }
-    String owner = in.readText();
-    if (!owner.equals(clusterId)) {
-      throw new Refusal(
-          Reason.DAMAGED,
-          "the catalog's checkpoint is of cluster %s, not %s".formatted(owner, clusterId));
+    return decode(start.rest, start.version);
+  }
+
+  /// The ID of the cluster that a file is of. It refuses as [#decode] does.
+  public static String ownerOf(byte[] file) {
+    return Start.of(file).owner;
+  }
+
+  private record Start(long version, String owner, WireReader rest) {
+    static Start of(byte[] file) {
+      WireReader in = new WireReader(Checksum.unseal(file, "the catalog's checkpoint"));
+      if (file.length < 2 * Integer.BYTES || in.readInt() != MAGIC) {
+        throw new Refusal(Reason.DAMAGED, "the catalog's checkpoint is another kind of file");
+      }
+      long version = in.readVarint();
+      if (version < 1 || version > VERSION) {
+        throw new Refusal(
+            Reason.MISMATCH,
+            "the catalog's checkpoint has format version %d; this build reads 1 to %d"
+                .formatted(version, VERSION));
+      }
+      return new Start(version, in.readText(), in);
     }
+  }
+
+  private static Checkpoint decode(WireReader in, long version) {
     LogPosition head = read(in);
     int eras = version == 1 ? 0 : in.readCount(2 * Long.BYTES);
     List<LogPosition> ends = Stream.generate(() -> read(in)).limit(eras).toList();

@@ -80,7 +80,7 @@ final class VoterDiskTest {
         flipped[i] ^= (byte) (1 << (i % 8));
         for (byte[] damaged : List.of(flipped, Arrays.copyOf(whole, i))) {
           Files.write(file, damaged);
-          assertDamaged("test");
+          assertDamaged();
           assertThat(file).hasBinaryContent(damaged);
         }
       }
@@ -105,7 +105,7 @@ final class VoterDiskTest {
 
     whole[whole.length - 1] ^= 1;
     Files.write(names, whole);
-    assertDamaged("test");
+    assertDamaged();
   }
 
   @Test
@@ -198,13 +198,15 @@ final class VoterDiskTest {
   }
 
   @Test
-  void anotherClustersFilesAreSetAside() throws IOException {
-    assertDamaged("other");
-    try (VoterDisk disk = VoterDisk.open(dir, "other")) {
-      assertThat(disk.diskState()).isEqualTo(DiskState.DAMAGED);
-      assertThat(disk.names().length()).isZero();
-    }
-    assertThat(segments(dir.resolve("damaged"))).hasSize(3);
+  void anotherClustersFilesAreRecognisedAndStay() throws IOException {
+    assertThat(VoterDisk.ofAnotherCluster(dir, "test")).isEmpty();
+    assertThat(VoterDisk.ofAnotherCluster(dir, "other")).contains(dir.resolve("checkpoint"));
+    assertThatThrownBy(() -> VoterDisk.open(dir, "other")).hasMessageContaining("of cluster test");
+    assertThat(segments(log)).hasSize(3);
+
+    Files.write(dir.resolve("checkpoint"), new byte[20]);
+    assertThat(VoterDisk.ofAnotherCluster(dir, "test")).isEmpty();
+    assertThat(VoterDisk.ofAnotherCluster(dir, "other")).contains(log.getParent());
   }
 
   @Test
@@ -239,8 +241,8 @@ final class VoterDiskTest {
     }
   }
 
-  private void assertDamaged(String clusterId) {
-    assertThatThrownBy(() -> VoterDisk.verify(dir, clusterId))
+  private void assertDamaged() {
+    assertThatThrownBy(() -> VoterDisk.verify(dir, "test"))
         .isInstanceOfSatisfying(
             Refusal.class, refusal -> assertThat(refusal.reason()).isEqualTo(Reason.DAMAGED));
   }

@@ -1,15 +1,16 @@
 package reach.catalog.recovery.history;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import reach.cluster.NodeConfig;
 import reach.runtime.Disk;
 import reach.runtime.Host;
 
 /// Durable facts of one kind, each kept as the name of an empty file in `data/history/CLUSTER-ID`.
-/// So there is no content to tear or to damage. Another cluster's disk counts as blank here, as the
-/// roles recognise its files themselves.
+/// So there is no content to tear or to damage.
 ///
 ///     follows-ID        the history that this disk belongs to
 ///     next-ID-SNAPSHOT  the history that replaced it, and the last snapshot that they share
@@ -20,6 +21,8 @@ import reach.runtime.Host;
 ///     split-ID          the catalog went on in two ways within this history
 ///     level-N           the cluster has reached this [reach.wire.FormatLevel]
 public record FlagFiles(Disk disk, Path folder, String prefix) {
+  private static final String ROOT = "history";
+
   static FlagFiles of(Host host, String kind) {
     return of(host.config(), host.disk(), kind);
   }
@@ -29,7 +32,25 @@ public record FlagFiles(Disk disk, Path folder, String prefix) {
   }
 
   static Path folder(NodeConfig config) {
-    return config.data().resolve("history").resolve(config.clusterId());
+    return config.data().resolve(ROOT).resolve(config.clusterId());
+  }
+
+  /// Another cluster's flags, if the data folder has some and has never followed a history of this
+  /// one. It has both if an earlier release took it over, or was started on it by mistake.
+  public static Optional<Path> ofAnotherCluster(NodeConfig config, Disk disk) throws IOException {
+    if (!of(config, disk, "follows").list().isEmpty()) {
+      return Optional.empty();
+    }
+    Path clusters = config.data().resolve(ROOT);
+    for (String cluster : disk.list(clusters)) {
+      Path folder = clusters.resolve(cluster);
+      if (!cluster.equals(config.clusterId())
+          && Files.isDirectory(folder)
+          && !new FlagFiles(disk, folder, "follows-").list().isEmpty()) {
+        return Optional.of(folder);
+      }
+    }
+    return Optional.empty();
   }
 
   public List<String> list() throws IOException {

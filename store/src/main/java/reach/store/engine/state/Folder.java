@@ -31,7 +31,7 @@ public record Folder(Path path, String identity, Environment environment, long d
   }
 
   public Path spareIndexFile() {
-    return path.resolve(IndexFormat.FILE + ".spare");
+    return path.resolve(IndexFormat.SPARE_FILE);
   }
 
   /// A store that was last written at format level 7 has the second.

@@ -1,11 +1,13 @@
 package reach.store.engine.state;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import reach.base.Reason;
@@ -38,6 +40,7 @@ import reach.wire.WireWriter;
 /// A generation is its number, its log's salt and length, and its first and last snapshots.
 public final class IndexFormat {
   public static final String FILE = "index";
+  public static final String SPARE_FILE = FILE + ".spare";
 
   private static final int VERSION = 3;
   private static final int OLDEST_VERSION = 2;
@@ -112,6 +115,17 @@ public final class IndexFormat {
   private static void writeAll(WireWriter out, long... values) {
     for (long value : values) {
       out.writeVarint(value);
+    }
+  }
+
+  /// The identity in a file, if that is a whole index. Every version begins alike.
+  public static Optional<String> identityIn(Path file) {
+    try {
+      var in = new WireReader(Checksum.unseal(Files.readAllBytes(file), file.toString()));
+      var _ = in.readVarint();
+      return Optional.of(in.readText());
+    } catch (IOException | Refusal _) {
+      return Optional.empty();
     }
   }
 
