@@ -11,7 +11,7 @@ import reach.base.Refusal;
 /// its files. Nodes hear of a rise at different times, so readers go by a format's own version and
 /// never by the level. See "Changing a format" in docs/upgrading.md.
 ///
-/// It belongs to the process, as the encoders that ask it are static, and a process is one node.
+/// It belongs to the process, as the encoders that ask it are static.
 public final class FormatLevel {
   /// That of release 0.7.0. Earlier releases had none, and run beside no other.
   public static final int FIRST = 7;
@@ -22,11 +22,14 @@ public final class FormatLevel {
   /// That of release 0.9.0. What it changed is written only from this level on.
   public static final int THIRD = 9;
 
+  /// That of release 0.10.0. What it changed is written only from this level on.
+  public static final int FOURTH = 10;
+
   /// The lowest that this build can write.
-  public static final int OLDEST = 8;
+  public static final int OLDEST = 9;
 
   /// The highest that this build can read and write.
-  public static final int NEWEST = 9;
+  public static final int NEWEST = 10;
 
   private static final AtomicInteger COMMITTED = new AtomicInteger();
 

@@ -317,9 +317,7 @@ final class ClusterBackup {
         saved.node(),
         request.group(),
         new ReadBack.Request(location, generation, saved, List.of(), null));
-    if (result.erased() != null) {
-      erased.put(request.group(), result.erased());
-    }
+    erased.put(request.group(), result.erased());
     RoaringBitmap segments = result.contents().readSegments();
     synchronized (used) {
       used.or(segments);

@@ -1,6 +1,5 @@
 package reach.backup;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +26,6 @@ import reach.runtime.Timing;
 import reach.shard.ReplicaFolders;
 import reach.shard.ShardNode;
 import reach.store.Store;
-import reach.wire.FormatLevel;
 
 /// A shard node's part in a backup: it links one replica's files, and sends them to the place.
 ///
@@ -45,12 +43,9 @@ public final class ReplicaBackup {
       Backup.@Nullable Group previous) {}
 
   /// @param contents has the segments with pairs or details in the group
-  /// @param erased all its erased households; absent below format level 9
+  /// @param erased all its erased households
   record Result(
-      Backup.Group group,
-      long sentBytes,
-      LoadContents contents,
-      @JsonInclude(JsonInclude.Include.NON_NULL) BackupPlaces.@Nullable Prefix erased) {}
+      Backup.Group group, long sentBytes, LoadContents contents, BackupPlaces.Prefix erased) {}
 
   private final Host host;
   private final ShardNode shards;
@@ -103,9 +98,7 @@ public final class ReplicaBackup {
           group,
           writer.sentBytes(),
           LoadContents.of(group.pairs(), RoaringBitmap.or(segmentsOf(sizes), pinned.described())),
-          FormatLevel.current() >= FormatLevel.THIRD
-              ? ErasedPages.prefix(pinned.erased(), pinned.erased().size())
-              : null);
+          ErasedPages.prefix(pinned.erased(), pinned.erased().size()));
     } finally {
       watch.cancel();
     }

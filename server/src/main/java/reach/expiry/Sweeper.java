@@ -272,7 +272,7 @@ public final class Sweeper implements Loop.Step {
 
   /// The most pairs that a part of a segment may change, or 0 if none can be split.
   private long partPairs() {
-    return FormatLevel.current() >= FormatLevel.THIRD ? SweepBlock.smallPairs(room) : 0;
+    return manifest.layout().view().level() >= FormatLevel.THIRD ? SweepBlock.smallPairs(room) : 0;
   }
 
   private SweepBlock nextBlock(Expiry.Sweep sweep, Coverage coverage, Deadline deadline) {

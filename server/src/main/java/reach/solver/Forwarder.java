@@ -152,24 +152,6 @@ final class Forwarder<Q, A> {
     }
   }
 
-  /// For a query that the earlier release cannot read, and that so stays on this gateway while any
-  /// may run that.
-  ///
-  /// @param novelty what is new in it
-  A answerNew(Q request, When when, String token, Deadline deadline, String novelty) {
-    if (FormatLevel.current() >= FormatLevel.THIRD) {
-      return answer(request, when, token, deadline);
-    }
-    try {
-      return local.answer(request, Arrival.now(token), deadline);
-    } catch (OtherSolver _) {
-      throw new Refusal(
-          Reason.CONFLICT,
-          "the earlier release plans on this snapshot, and does not know %s; ask about the newest snapshot once every gateway runs the new release"
-              .formatted(novelty));
-    }
-  }
-
   /// If no gateway has the solver, a pinned query is refused. Any other waits, since the leader
   /// soon gives new snapshots a solver that runs.
   A answer(Q request, When when, String token, Deadline deadline) {

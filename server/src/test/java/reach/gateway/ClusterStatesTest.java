@@ -142,7 +142,7 @@ class ClusterStatesTest extends WithStores {
             List.of(),
             null,
             List.of(),
-            FormatLevel.SECOND);
+            FormatLevel.OLDEST);
     server.transport.serve(ClusterStatus.METHOD, (_, _) -> Versioned.write(status));
     server.onCommit =
         (parts, snapshot) -> {

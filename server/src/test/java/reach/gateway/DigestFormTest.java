@@ -27,7 +27,6 @@ import reach.api.DigestForm;
 import reach.api.DigestSettings;
 import reach.api.FormSetting;
 import reach.base.Deadline;
-import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.ErasureSlices;
@@ -275,7 +274,7 @@ class DigestFormTest extends WithStores {
       default -> {}
     }
     upgrade();
-    assertThat(server.machine.layout().view().level()).isEqualTo(FormatLevel.THIRD);
+    assertThat(server.machine.layout().view().level()).isEqualTo(FormatLevel.NEWEST);
     assertThat(server.get("/v1/digests").body()).doesNotContain("\"length\":64,\"form\"");
   }
 
@@ -336,14 +335,6 @@ class DigestFormTest extends WithStores {
     assertThat(problem(commit(inBase64), 409)).contains("load again");
     json(stage(inHex, BASE64), 200);
     json(commit(inHex), 200);
-  }
-
-  @Test
-  void nothingOfFormsIsWrittenBeforeTheUpgrade() {
-    add(HEX);
-    add(BASE64);
-    add(BARE);
-    assertThat(new String(Json.write(server.requests), UTF_8)).doesNotContain("forms");
   }
 
   @Test

@@ -27,7 +27,6 @@ import reach.change.SliceFormat;
 import reach.manifest.Expiry;
 import reach.sketch.Household;
 import reach.store.MemoryStore;
-import reach.wire.FormatLevel;
 import tools.jackson.databind.JsonNode;
 
 /// What the gateway and the sweeper write, as a plain store applies it.
@@ -282,7 +281,7 @@ class ExpiryTest extends WithStores {
 
   @Test
   void aSegmentExpiresThoughItsDuePairsDoNotFitTheDisksAtOnce() {
-    FormatLevel.learn(FormatLevel.THIRD);
+    upgrade();
     setRule("web/", 1);
     upload("", "web/all,old");
     server.segmentSize = 1_000;

@@ -40,7 +40,7 @@ class HistoryTest extends WithStores {
     server.machine.restore(server.machine.save());
 
     List<HistoryPage.Entry> all = history("", TestGateway.TOKEN).reversed();
-    assertThat(all.getFirst().detail()).isEqualTo("format level 9");
+    assertThat(all.getFirst().detail()).isEqualTo("format level 10");
     assertThat(all.subList(1, all.size()))
         .allMatch(entry -> entry.token().equals("(founding)") && entry.time().equals(NOON))
         .extracting("action", "prefixes", "segments", "pairs")

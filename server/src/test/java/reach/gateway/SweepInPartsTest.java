@@ -25,7 +25,6 @@ import reach.manifest.Progress;
 import reach.sketch.Arc;
 import reach.sketch.Household;
 import reach.store.engine.LsmStore;
-import reach.wire.FormatLevel;
 
 /// Sweeps of real stores whose disks have room for a fraction of the pairs that are due. Removals
 /// take room, which comes back only while the sweep waits.
@@ -45,10 +44,17 @@ class SweepInPartsTest extends WithStores {
     change("/v1/expiry", "{'prefix':'web/','days':2}");
   }
 
+  /// The rise makes an empty snapshot.
+  @Override
+  void upgrade() {
+    super.upgrade();
+    stores.forEach(store -> store.apply(snapshot(), 0, List.of(new byte[0])));
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void giantSegmentsOfOneDayExpireThroughChangesOfSweeper(long seed) throws IOException {
-    FormatLevel.learn(FormatLevel.THIRD);
+    upgrade();
     add("web/giant", 1, ids("old", 2_000));
     add("web/giant", 0, ids("new", 300));
     add("web/small", 1, ids("old", 5));
@@ -80,7 +86,7 @@ class SweepInPartsTest extends WithStores {
 
   @Test
   void householdsOfOneBucketAreSplitToo() throws IOException {
-    FormatLevel.learn(FormatLevel.THIRD);
+    upgrade();
     Arc bucket = Arc.ALL.part(700, 1_024);
     add("web/a", 1, ids("old", 1_000_000).filter(id -> bucket.holds(Household.of(id).position())));
     server.today = server.today.plusDays(1);
@@ -93,7 +99,7 @@ class SweepInPartsTest extends WithStores {
 
   @Test
   void whatBecomesDueBehindThePositionGoesToo() throws IOException {
-    FormatLevel.learn(FormatLevel.THIRD);
+    upgrade();
     add("web/first", 1, ids("old", 1));
     add("web/giant", 1, ids("old", 1_000));
     add("web/giant", 0, ids("new", 1_000));
@@ -109,7 +115,7 @@ class SweepInPartsTest extends WithStores {
   @Test
   void aSegmentThatPassesToALongerRuleMidwayKeepsTheRestAndLendsNoOtherItsPosition()
       throws IOException {
-    FormatLevel.learn(FormatLevel.THIRD);
+    upgrade();
     add("web/a", 1, ids("old", 1_000));
     add("web/b", 1, ids("old", 1_000));
     server.today = server.today.plusDays(1);
@@ -132,7 +138,7 @@ class SweepInPartsTest extends WithStores {
         .allMatch(change -> ((Change.Expire) change).arc().isWhole());
     assertThat(state().sweeps()).allMatch(sweep -> sweep.position() == null);
 
-    FormatLevel.learn(FormatLevel.THIRD);
+    upgrade();
     sweepUntil(() -> state().sweeps().isEmpty());
 
     assertThat(sizes()).isEmpty();

@@ -48,7 +48,7 @@ class LinkTest {
 
     assertThat(ByteBufUtil.getBytes(written)).isEqualTo(REQUEST);
     assertThat(HexFormat.of().formatHex(HELLO))
-        .isEqualTo("13000000 00 0800000000000000 00000000 00000000 01 63".replace(" ", ""));
+        .isEqualTo("13000000 00 0900000000000000 00000000 00000000 01 63".replace(" ", ""));
     assertThat(answersTo(HELLO, REQUEST)).containsExactly(Kind.HELLO, Kind.REFUSAL);
   }
 

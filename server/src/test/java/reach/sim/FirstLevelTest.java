@@ -109,7 +109,7 @@ class FirstLevelTest {
           assertThat(cluster.status().healthy()).isFalse();
           assertThat(level(cluster)).isEqualTo(FormatLevel.FIRST);
 
-          cluster.await("the next level", () -> level(cluster) == FormatLevel.SECOND);
+          cluster.await("the next level", () -> level(cluster) == FormatLevel.OLDEST);
           for (int group = 0; group < cluster.groups(); group++) {
             for (SimNode holder : holders) {
               assertThat(cluster.query(holder, group, cluster.progress().snapshot())).isNotNull();
@@ -129,7 +129,7 @@ class FirstLevelTest {
           var _ = cluster.addNode();
           cluster.await("a warning", () -> waitsFor(cluster, holders.getLast()));
           Operator.drain(cluster, holders.getLast());
-          cluster.await("the next level", () -> level(cluster) == FormatLevel.SECOND);
+          cluster.await("the next level", () -> level(cluster) == FormatLevel.OLDEST);
           assertThat(cluster.query(holders.getFirst(), 0, cluster.progress().snapshot()))
               .isNotNull();
 
@@ -197,7 +197,7 @@ class FirstLevelTest {
   }
 
   private static void awaitTheNextLevel(Cluster cluster) {
-    cluster.await("the next level", () -> level(cluster) == FormatLevel.SECOND);
+    cluster.await("the next level", () -> level(cluster) == FormatLevel.OLDEST);
     cluster.awaitHealthy();
   }
 

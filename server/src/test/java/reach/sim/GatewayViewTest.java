@@ -82,7 +82,7 @@ class GatewayViewTest {
   /// The log nodes audit their blocks many times in 20 s, and after 90 s they have deleted this
   /// one.
   @ParameterizedTest
-  @CsvSource({"9, 0, 1", "9, 20, 1", "9, 90, 2", "8, 0, 2"})
+  @CsvSource({"9, 0, 1", "9, 20, 1", "9, 90, 2", "10, 0, 1"})
   void anOvertakenBatchIsWrittenAgainOnlyIfItsRepeatIsLate(int level, int seconds, long writes) {
     play(
         cluster -> {

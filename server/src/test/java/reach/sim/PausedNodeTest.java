@@ -45,6 +45,8 @@ class PausedNodeTest {
                 "a new leader",
                 Duration.ofMillis(10),
                 () -> !log.manifest.leaderFirst().getFirst().equals(old.member));
+            // Nor may a tick hold the news back.
+            log.manifest.reportPatience(Duration.ZERO);
             long before = cluster.progress().snapshot();
             cluster.raft.holding = _ -> false;
             cluster.raft.release();

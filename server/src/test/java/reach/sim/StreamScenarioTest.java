@@ -28,6 +28,8 @@ class StreamScenarioTest {
         cluster -> {
           rest(cluster);
           for (int i = 0; i < 20; i++) {
+            // A tick would hold back a batch that closely follows another.
+            cluster.nodes.getFirst().manifest.reportPatience(Duration.ZERO);
             assertThat(timeToFollow(cluster)).isLessThan(Duration.ofMillis(50));
             cluster.pass(cluster.world.upToMillis(3_000));
           }

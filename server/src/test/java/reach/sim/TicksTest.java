@@ -59,15 +59,6 @@ class TicksTest {
         });
   }
 
-  @Test
-  void thereAreNoTicksWhileGatewaysOfTheLastReleaseMayRun() {
-    atLevel(
-        FormatLevel.SECOND,
-        cluster ->
-            assertThat(feed(cluster, Duration.ofMinutes(1)).longestWait)
-                .isLessThan(Duration.ofMillis(50)));
-  }
-
   private static void atLevel(int level, Consumer<Cluster> script) {
     play(
         new Shape(9, 3, 3, 6, 1, 2, 3),

@@ -53,42 +53,6 @@ class ForwarderTest {
   }
 
   @Test
-  void aNewKindOfQueryIsNotSentToTheEarlierReleaseAndIsAnsweredOnceTheSolverIsThisOne() {
-    try (var cluster = new GrowingCluster(2, 0)) {
-      var hasSolver = new AtomicBoolean();
-      var forwarder =
-          new Forwarder<String, String>(
-              cluster.routesOf(cluster.gateways().getFirst()),
-              "query",
-              String.class,
-              (_, _, _) -> {
-                if (!hasSolver.get()) {
-                  throw new Forwarder.OtherSolver(1, 0);
-                }
-                return "here";
-              },
-              /* warm= */ () -> false);
-      new Forwarder<String, String>(
-              cluster.routesOf(cluster.gateways().getLast()),
-              "query",
-              String.class,
-              (_, _, _) -> "elsewhere",
-              () -> true)
-          .serve(String.class, () -> true);
-      Supplier<String> ask =
-          () ->
-              forwarder.answerNew(
-                  "question", When.NOW, "", Deadline.after(Duration.ofSeconds(30)), "lists");
-
-      Refusal refusal = catchThrowableOfType(Refusal.class, ask::get);
-      assertThat(refusal.reason()).isEqualTo(Reason.CONFLICT);
-      assertThat(refusal.detail()).contains("does not know lists");
-      hasSolver.set(true);
-      assertThat(ask.get()).isEqualTo("here");
-    }
-  }
-
-  @Test
   void aQueryThatFindsTheQueueTooLongGoesToAGatewayWithRoomOrIsRefused() {
     try (var cluster = new GrowingCluster(2, 0)) {
       var full = new Refusal(Reason.OVERLOADED, QueryScheduler.QUEUE_TOO_LONG);

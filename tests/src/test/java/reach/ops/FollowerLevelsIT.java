@@ -31,7 +31,7 @@ import reach.wire.FormatLevel;
 class FollowerLevelsIT {
   private static final int HOUSEHOLDS = 3_000;
 
-  /// More than one question takes before the third level.
+  /// More than a question with a draft takes.
   private static final int SEGMENTS = 1_200_000;
 
   private static final int ROW = 1_600;
@@ -89,7 +89,7 @@ class FollowerLevelsIT {
         OneProcess five = load(crowd, dir, 5);
         OneProcess many = load(crowd, dir, 24)) {
       List<PlanAnswer> answers = new ArrayList<>();
-      for (int level : new int[] {FormatLevel.SECOND, FormatLevel.THIRD}) {
+      for (int level : new int[] {FormatLevel.OLDEST, FormatLevel.NEWEST}) {
         FormatLevel.learn(level);
         for (OneProcess product : List.of(one, five, many)) {
           answers.add(
@@ -106,9 +106,6 @@ class FollowerLevelsIT {
                 assertThat(answer.qualityFloor()).isEqualTo(first.qualityFloor());
                 assertThat(answer.proved()).isTrue();
               });
-      assertThat(answers.get(3).sketch().scannedPairs())
-          .as("pairs at the third level")
-          .isLessThan(first.sketch().scannedPairs());
     }
   }
 

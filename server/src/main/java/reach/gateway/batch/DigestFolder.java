@@ -25,7 +25,6 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.manifest.DigestUse;
 import reach.sketch.Household;
-import reach.wire.FormatLevel;
 
 /// Puts one batch's digests and UUIDs in the cluster's case and form, and notes what it did, so
 /// that the catalog can refuse the batch if the settings have changed meanwhile. Not thread-safe.
@@ -125,7 +124,7 @@ public final class DigestFolder {
 
   private FormConverter converterFor(int length, DigestForm form) {
     // Ordinary IDs pass for Base64 with no padding, and must not each cost a read.
-    if (!settingsWereRead || (!form.lacksPadding() && mayBeOutdated(length, form))) {
+    if (!settingsWereRead || (!form.lacksPadding() && mayBeOutdated(length))) {
       refresh();
     }
     FormSetting setting = settings.formOf(length);
@@ -139,12 +138,10 @@ public final class DigestFolder {
     return new FormConverter(setting, form, hexCase, settings.refolded() != null);
   }
 
-  /// Only the catalog knows whether another gateway has begun to add digests in Base64. Below level
-  /// 9 it cannot tell from a removal in Base64 that this gateway has missed a form.
-  private boolean mayBeOutdated(int length, DigestForm form) {
+  /// Only the catalog knows whether another gateway has begun to add digests in Base64.
+  private boolean mayBeOutdated(int length) {
     return OtherEncodings.watches(length, settings)
-        || settings.caseOf(length) == DigestCase.UNKNOWN
-        || (form != DigestForm.HEX && FormatLevel.current() < FormatLevel.THIRD);
+        || settings.caseOf(length) == DigestCase.UNKNOWN;
   }
 
   private void refresh() {
@@ -224,12 +221,10 @@ public final class DigestFolder {
             checked == 0 ? null : new DigestCases(checked),
             lookAlikes == 0 ? null : new DigestCases(lookAlikes),
             null,
-            FormatLevel.current() < FormatLevel.THIRD
-                ? null
-                : converters.values().stream()
-                    .flatMap(ofLength -> ofLength.values().stream())
-                    .map(FormConverter::use)
-                    .toList());
+            converters.values().stream()
+                .flatMap(ofLength -> ofLength.values().stream())
+                .map(FormConverter::use)
+                .toList());
     var _ = use.judge(settings).orRefuse();
     secondCase().ifPresent(this::refuseSecondCase);
     if (settings.lists(BASE64) || encodings.isEmpty()) {

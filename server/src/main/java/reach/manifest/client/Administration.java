@@ -113,7 +113,7 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   public void setDigestForm(int length, DigestForm form, boolean force, Deadline deadline) {
     DigestForm current = manifest.digests(deadline).formOf(length).form();
     // That read has told of any rise, and a voter of the last release could not read the command.
-    if (FormatLevel.current() < FormatLevel.THIRD) {
+    if (manifest.layout().view().level() < FormatLevel.THIRD) {
       throw new Refusal(Reason.CONFLICT, "digests are converted only after `reach upgrade`");
     }
     submitAndMark(new Command.SetDigestForm(length, form, force ? current : null), deadline);
