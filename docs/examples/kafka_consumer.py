@@ -46,7 +46,7 @@ import zlib
 import confluent_kafka as kafka
 from confluent_kafka.admin import AdminClient, ConfigResource, OffsetSpec
 
-from reach_client import Reach, Refused
+from reach_client import Reach, Refused, TokenFile
 
 FIELDS = ("segment", "household", "op")
 DIGEST = re.compile("[0-9A-Fa-f-]{32,}")
@@ -388,13 +388,9 @@ class Backlog:
         return {each.partition: each.offset for each in places}
 
     def key_of(self, change):
-        """The same for all spellings that Reach may take for one household."""
-        household = change.household
-        if DIGEST.fullmatch(household):
-            household = household if self.group.options.verbatim_ids else household.lower()
-        elif BASE64.fullmatch(household):
-            household = base64.urlsafe_b64decode(household.rstrip("=") + "==").hex()
-        return hash((change.segment, household, change.op))
+        """With --verbatim-ids, the cases of a digest are different households, which need no order."""
+        keeps_case = self.group.options.verbatim_ids and DIGEST.fullmatch(change.household)
+        return hash((change[:2] if keeps_case else pair_key(change), change.op))
 
     def catch_up(self):
         ends = self.group.offsets_at(OffsetSpec.latest())
@@ -464,7 +460,7 @@ class Copier:
     def run(self):
         if self.backlog:
             self.backlog.catch_up()  # This may take longer than Kafka lets a member stay away.
-        self.group.consumer.subscribe([self.group.topic], on_assign=self.take_over)
+        self.group.consumer.subscribe([self.group.topic], on_assign=self.take_over, on_revoke=self.give_up, on_lost=self.give_up)
         while True:
             self.group.leave_signs()
             messages = self.group.consumer.consume(num_messages=POLL_MESSAGES, timeout=1)
@@ -483,10 +479,17 @@ class Copier:
                 self.commit({each.partition(): offset_after(each) for each in messages})
 
     def take_over(self, consumer, partitions):
+        """With an incremental protocol, it gets only those that are new to it."""
         places = checked(consumer.committed(partitions, timeout=60)) if partitions else []
-        self.next_offsets = {each.partition: each.offset for each in places}
-        self.traces = {each.partition: each.metadata for each in places}
-        self.unchecked = list(self.traces)
+        self.next_offsets |= {each.partition: each.offset for each in places}
+        self.traces |= {each.partition: each.metadata for each in places}
+        self.unchecked += [each.partition for each in places]
+
+    def give_up(self, consumer, partitions):
+        gone = {each.partition for each in partitions}
+        self.next_offsets = {number: offset for number, offset in self.next_offsets.items() if number not in gone}
+        self.traces = {number: trace for number, trace in self.traces.items() if number not in gone}
+        self.unchecked = [number for number in self.unchecked if number not in gone]
 
     def save(self, messages):
         if self.unchecked and self.group.rewritten(self.group.saved_traces(self.unchecked)):
@@ -502,8 +505,9 @@ class Copier:
         refused = {}
         for day, rows in batches_of(change for change, _ in changes):
             refused.update(self.save_batch(day, rows, messages))
+        # Whatever its op, since a refused row may have stood for other messages of its pair.
         for change, message in changes if refused else ():
-            if cause := refused.get(change[:3]):
+            if cause := refused.get(change[:2]):
                 self.pass_over(message, cause)
         if self.dead_letters:
             append_durably(self.options.dead_letters, "".join(self.dead_letters))
@@ -511,7 +515,7 @@ class Copier:
         self.group.note_read([message for _, message in changes])
 
     def save_batch(self, day, rows, messages):
-        """Leaves out a row only for a fault of its own, and yields it with that fault."""
+        """Leaves out a row only for a fault of its own, and yields its pair with that fault."""
         while rows:
             try:
                 marks = self.marks(messages)
@@ -525,7 +529,7 @@ class Copier:
                 if refusal.status != 400 or not refusal.bad_rows:
                     stop(f"Reach refused a batch: {refusal}".replace("many_segments=true to the request", "--many-segments here"))
                 for bad in reversed(refusal.bad_rows):
-                    yield rows.pop(bad["line"] - 2), bad["detail"]  # Line 1 is the header.
+                    yield rows.pop(bad["line"] - 2)[:2], bad["detail"]  # Line 1 is the header.
 
     def pass_over(self, message, cause):
         """Only a message that names no household may be dropped, since no repair could make it a change."""
@@ -619,11 +623,21 @@ def day_of(message):
     return datetime.datetime.fromtimestamp(max(millis / 1000, now - OLDEST_SECONDS), datetime.timezone.utc).date()
 
 
+def pair_key(change):
+    """The same for all spellings that Reach may take for one pair."""
+    household = change.household
+    if DIGEST.fullmatch(household):
+        household = household.lower()
+    elif BASE64.fullmatch(household):
+        household = base64.urlsafe_b64decode(household.rstrip("=") + "==").hex()
+    return change.segment, household
+
+
 def batches_of(changes):
     """Gives (day, rows), since a batch has one day. They leave each pair as its changes would, one by one."""
     by_pair = collections.defaultdict(list)
     for change in changes:
-        by_pair[change.segment, change.household.lower()].append(change)
+        by_pair[pair_key(change)].append(change)
     waves = collections.defaultdict(lambda: collections.defaultdict(list))
     for steps in map(lasting, by_pair.values()):
         # A removal has no day, so it can go with any add.
@@ -652,8 +666,15 @@ def lasting(changes):
 
 
 def append_durably(path, text):
-    with open(path, "a", opener=lambda name, flags: os.open(name, flags | os.O_SYNC, 0o600)) as file:
-        file.write(text)
+    with open(path, "ab+", opener=lambda name, flags: os.open(name, flags | os.O_SYNC, 0o600)) as file:
+        # A full disk may have cut the last line short. Its message was not committed, so it comes again.
+        file.seek(max(file.tell() - 1, 0))
+        file.write((b"" if file.read() in (b"", b"\n") else b"\n") + text.encode())
+    folder = os.open(pathlib.Path(path).resolve().parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
 
 
 def fields_of(message):
@@ -704,9 +725,7 @@ def cluster_of(options):
         raise ValueError("give the cluster's folder, or both --url and --token-file")
     if not all(re.match("https?://.", url) for url in urls):
         raise ValueError("each --url must start with http:// or https://")
-    token = pathlib.Path(options.token_file or folder / "token").read_text("utf-8-sig").strip()
-    if not re.fullmatch("[!-~]+", token):
-        raise ValueError("the token's file must hold one token")
+    token = TokenFile(options.token_file or folder / "token")
     return Reach(urls or json.loads((folder / "cluster.json").read_text())["urls"], token)
 
 
@@ -755,7 +774,8 @@ def main(options):
         except OSError as error:
             stop(f"{error}. Start it again once that is mended.")
         finally:
-            group.consumer.close()
+            with contextlib.suppress(kafka.KafkaException, RuntimeError):  # It may be given partitions as it leaves.
+                group.consumer.close()
         time.sleep(1)
 
 

@@ -10,6 +10,7 @@ import json
 import math
 import pathlib
 import random
+import re
 import sys
 import time
 import urllib.error
@@ -54,10 +55,33 @@ def without(target, empty):
     return None if needs_one else rest
 
 
+class TokenFile:
+    """Gives the token that a file has now, so that a JWT can be renewed while a program runs."""
+
+    def __init__(self, path):
+        self.path = pathlib.Path(path)
+        self.last = self.read()
+
+    def read(self):
+        token = self.path.read_text("utf-8-sig").strip()
+        if not re.fullmatch("[!-~]+", token):
+            raise ValueError("the token's file must hold one token")
+        return token
+
+    def __call__(self):
+        with contextlib.suppress(OSError, ValueError):  # It is being replaced.
+            self.last = self.read()
+        return self.last
+
+
 class Reach:
     def __init__(self, urls, token):
+        """`token` is a string, or a function that is asked before each attempt, such as a TokenFile."""
         self.urls = collections.deque(random.sample(urls, len(urls)))
         self.token = token
+
+    def current_token(self):
+        return self.token() if callable(self.token) else self.token
 
     @classmethod
     def in_folder(cls, path):
@@ -273,12 +297,16 @@ class Reach:
 
     def call(self, path, body, headers, retry_seconds=120, timeout=65):
         """Tries the gateways in turn, from the last that worked, until one answers or the time is up."""
-        headers = {**headers, "Authorization": f"Bearer {self.token}"}
         give_up = time.monotonic() + retry_seconds
         while True:
-            request = urllib.request.Request(self.urls[0] + path, body, headers)
+            token = self.current_token()
+            request = urllib.request.Request(self.urls[0] + path, body, {**headers, "Authorization": f"Bearer {token}"})
             try:
                 return answer_to(request, timeout)
+            except Refused as refusal:
+                if refusal.status != 401 or self.current_token() == token:
+                    raise
+                failure, pause = refusal, 0.2
             except urllib.error.HTTPError as error:
                 wait = error.headers.get("Retry-After", "")
                 failure, pause = error, int(wait) if wait.isdigit() else 1

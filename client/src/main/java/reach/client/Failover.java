@@ -192,7 +192,8 @@ final class Failover {
       URI gateway,
       CompletableFuture<HttpResponse<byte[]>> response,
       long startNanos,
-      @Nullable HttpClient fresh) {}
+      @Nullable HttpClient fresh,
+      String token) {}
 
   private record Answer(URI gateway, HttpResponse<byte[]> response) {
     byte[] body() {
@@ -337,10 +338,11 @@ final class Failover {
       avoidRunning();
       attempts.merge(gateway, 1, Integer::sum);
       long start = deadline.clock().nanos();
+      String token = token();
       var response =
           (fresh == null ? http : fresh)
-              .sendAsync(call.to(gateway, token()), BodyHandlers.ofByteArray());
-      var attempt = new Attempt(gateway, response, start, fresh);
+              .sendAsync(call.to(gateway, token), BodyHandlers.ofByteArray());
+      var attempt = new Attempt(gateway, response, start, fresh, token);
       running.add(attempt);
       crowds.began(gateway, call.endpoint(), start);
       if (call.isLarge()) {
@@ -401,7 +403,9 @@ final class Failover {
       }
       Refusal refusal = WireForm.refusal(response);
       unanswered |= response.statusCode() >= 500;
-      if (!refusal.reason().retryable()) {
+      // A token can expire while its request waits, and be renewed meanwhile.
+      boolean isRenewed = response.statusCode() == 401 && !token().equals(attempt.token());
+      if (!refusal.reason().retryable() && !isRenewed) {
         refusedForGood = WireForm.refusesEveryAttempt(response);
         throw refusal;
       }

@@ -22,6 +22,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -72,6 +73,25 @@ class ReachClientTest {
       assertThat(keys).hasSize(3).doesNotContainNull();
       assertThat(keys.get(1)).isEqualTo(keys.get(0)).isNotEqualTo(keys.get(2));
     }
+  }
+
+  @Test
+  void aTokenThatWasRenewedWhileItsRequestWaitedIsTriedUnderTheSameKey() {
+    var token = new AtomicReference<>("old");
+    var expired = new Reply(401, "{\"detail\": \"the JWT has expired\"}");
+    FakeGateway gateway =
+        gateway(asked -> token.getAndSet("new").equals("old") ? expired : SNAPSHOT);
+    try (var client = new ReachClient(List.of(gateway.url()), token::get, null)) {
+      assertThat(client.ingest(BATCH).snapshot()).isEqualTo(7);
+    }
+    assertThat(gateway.requests())
+        .extracting(Request::authorization)
+        .containsExactly("Bearer old", "Bearer new");
+    assertThat(gateway.requests().stream().map(Request::key).distinct()).hasSize(1);
+
+    FakeGateway refusing = gateway(_ -> expired);
+    assertThatThrownBy(() -> client(refusing).ingest(BATCH)).hasMessageContaining("expired");
+    assertThat(refusing.requests()).hasSize(1);
   }
 
   @Test

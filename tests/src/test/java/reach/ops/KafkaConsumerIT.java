@@ -336,6 +336,69 @@ class KafkaConsumerIT extends WithCluster {
   }
 
   @Test
+  void theLastChangeWinsAcrossADigestsFormsAndAcrossDays() throws Exception {
+    String hex = "ab".repeat(16);
+    String base64 = "q6urq6urq6urq6urq6urqw==";
+    String yesterday = "\t" + Instant.now().minus(Duration.ofDays(1)).toEpochMilli();
+    publish(
+        0,
+        message("s", "today", "add"),
+        message("stays", hex, "add"),
+        message("stays", base64, "remove"),
+        message("stays", hex, "add"),
+        message("s", hex, "add") + yesterday,
+        message("s", base64, "remove"));
+
+    copyThrough("6");
+
+    assertThat(count("stays")).isEqualTo(1);
+    assertThat(count("s")).isEqualTo(3);
+  }
+
+  @Test
+  void badAddsThatABadRemovalFollowsAreDeadLettersToo() throws Exception {
+    String add = message("s", "undefined", "add").substring("undefined".length());
+    publish(0, "h1" + add, "h2" + add, message("s", "undefined", "remove"));
+    assertThat(refusal()).contains("offset 0 of partition 0", "--dead-letters");
+
+    String cutShort = "{\"partition\": 0, \"off";
+    Path dead = Files.writeString(temp.resolve("dead"), cutShort);
+    copyThrough("3", "--dead-letters", dead.toString());
+
+    List<String> lines = Files.readAllLines(dead);
+    assertThat(lines.getFirst()).isEqualTo(cutShort);
+    assertThat(
+            lines.stream().skip(1).map(line -> Json.MAPPER.readTree(line).path("offset").asInt()))
+        .containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void aTokenThatIsRenewedInItsFileIsUsedFromThenOn() throws Exception {
+    useTokenFor("s");
+    Path file = Files.writeString(temp.resolve("own.token"), token);
+    publish(0, message("s", "a", "add"));
+    consumer(gateway, "--token-file=" + file);
+    awaitOffsets("1");
+
+    useTokenFor("s");
+    Files.writeString(file, token);
+    Outcome.of("token", "revoke", "feed0", "--dir", dir()).succeeded();
+    publish(0, message("s", "b", "add"));
+
+    awaitOffsets("2");
+    assertThat(count("s")).isEqualTo(4);
+  }
+
+  @Test
+  void partitionsThatAreAssignedOneByOneAreAllKept() throws Exception {
+    Files.createFile(temp.resolve("incremental"));
+    publish(0, message("s", "a", "add"));
+    publish(1, message("s", "b", "add"));
+    copyThrough("1 1");
+    assertThat(lastLog()).isEmpty();
+  }
+
+  @Test
   void aTopicThatIsMadeAgainOrLosesItsEndOrItsOffsetsStopsIt() throws Exception {
     publish(0, message("t", "a", "add"));
     Process running = consumer(gateway);

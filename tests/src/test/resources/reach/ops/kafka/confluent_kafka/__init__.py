@@ -9,6 +9,7 @@ policy         the topic's cleanup.policy
 offsets/GROUP  a line for each partition: its offset, and after a space any metadata
 elsewhere      the partitions that a paused member has
 standby        while it exists, a member that joins waits for its partitions
+incremental    while it exists, a member that joins is given its partitions one by one
 busy           while it exists, a member stays inside the library, and makes the file `inside`
 members/GROUP  the process that joined last. It has every other partition, and only it can commit.
 """
@@ -82,7 +83,7 @@ class Consumer:
     def assign(self, partitions):
         self.positions = {each.partition: each.offset for each in partitions}
 
-    def subscribe(self, topics, on_assign):
+    def subscribe(self, topics, on_assign, on_revoke, on_lost):
         self.member.write_text(str(os.getpid()))
         self.joined = True
         while (self.folder / "standby").exists():
@@ -90,7 +91,8 @@ class Consumer:
         own = [number for number in self.numbers() if str(number) not in read(self.folder / "elsewhere").split()]
         partitions = self.committed([TopicPartition(topics[0], number) for number in own])
         self.assign(partitions)
-        on_assign(self, partitions)
+        for some in [[each] for each in partitions] if (self.folder / "incremental").exists() else [partitions]:
+            on_assign(self, some)
 
     def consume(self, num_messages, timeout):
         time.sleep(timeout / 10)
