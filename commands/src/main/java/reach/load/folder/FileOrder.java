@@ -1,21 +1,26 @@
 package reach.load.folder;
 
+import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOFunction;
 import reach.base.Refusal;
 import reach.load.input.FileNames;
 
 /// Orders a folder's files of changes, where the last row for a pair wins.
 ///
 /// Their paths must be alike but for their numbers. They go by a time that starts with its year,
-/// and those of one time by one counter. Any other folder is refused.
+/// and those of one time by one counter. Any other folder is refused, and so is one whose counter
+/// may [fall with time][Rotation].
 final class FileOrder {
   private static final String MONTH = "0?[1-9]|1[0-2]";
   private static final String DAY = "0?[1-9]|[12]\\d|3[01]";
@@ -64,13 +69,16 @@ final class FileOrder {
   private static final int MOST_UNPADDED_DIGITS = 7;
 
   /// @param rest the end of its path, by which it has yet to be ordered
-  private record Name(Path file, String rest) {}
+  private record Name(Path file, Instant modified, String rest) {}
 
   private FileOrder() {}
 
-  static List<Path> of(List<Path> files) {
-    List<Name> names =
-        files.stream().map(file -> new Name(file, FileNames.stem(file.toString()))).toList();
+  /// @param modified gives the time at which a file was last written
+  static List<Path> of(List<Path> files, IOFunction<Path, Instant> modified) throws IOException {
+    List<Name> names = new ArrayList<>();
+    for (Path file : files) {
+      names.add(new Name(file, modified.apply(file), FileNames.stem(file.toString())));
+    }
     for (Name name : names) {
       Name first = names.getFirst();
       boolean isAlike = shape(name).equals(shape(first));
@@ -143,7 +151,7 @@ final class FileOrder {
       }
       byTime
           .computeIfAbsent(key.toString(), _ -> new ArrayList<>())
-          .add(new Name(name.file, name.rest.substring(time.end(fields))));
+          .add(new Name(name.file, name.modified, name.rest.substring(time.end(fields))));
     }
     return byTime;
   }
@@ -187,7 +195,23 @@ final class FileOrder {
         || (hasGaps && numbers.stream().allMatch(DATE_WITHOUT_YEAR_FIRST.asMatchPredicate()))) {
       throw unordered(names.getFirst(), names.getLast());
     }
-    return List.copyOf(byValue.values());
+    List<Name> ordered = List.copyOf(byValue.values());
+    numbers.sort(Comparator.comparing(BigInteger::new));
+    // Within one date or time, loggers count up.
+    if (passed.isEmpty() && Rotation.showsInNames(before, numbers)) {
+      throw rotated(ordered, "are numbered like rotated logs");
+    }
+    if (Rotation.showsInTimes(ordered.stream().map(Name::modified).toList(), numbers)) {
+      throw rotated(ordered, "were not written in the order of their numbers");
+    }
+    return ordered;
+  }
+
+  private static Refusal rotated(List<Name> names, String sign) {
+    return Inputs.refusal(
+        ("the files from %s to %s %s, so the highest number may be the oldest; with --op-column the"
+                + " last row wins, so name the files in their order, the oldest first")
+            .formatted(names.getFirst().file, names.getLast().file, sign));
   }
 
   private static List<Pattern> patterns(String... forms) {

@@ -100,7 +100,7 @@ final class Folder {
       refuseTextBesideParts(parts);
     }
     List<Input> inputs = new ArrayList<>();
-    for (Path part : options.isOrdered() ? FileOrder.of(parts) : parts) {
+    for (Path part : options.isOrdered() ? FileOrder.of(parts, Folder::modified) : parts) {
       if (Files.size(part) == 0 && options.replacing && isNeverEmpty(part, parts, options)) {
         throw Inputs.refusal(
             part
@@ -244,7 +244,7 @@ final class Folder {
     if (success.isEmpty()) {
       return false;
     }
-    Instant end = Files.getLastModifiedTime(success.get()).toInstant().plus(STRAGGLING);
+    Instant end = modified(success.get()).plus(STRAGGLING);
     try (Stream<Path> later =
         Files.find(
             staging,
@@ -255,6 +255,10 @@ final class Folder {
                         || (file.size() > 0 && isOnlyStaged(path, staging))))) {
       return later.findAny().isEmpty();
     }
+  }
+
+  private static Instant modified(Path file) throws IOException {
+    return Files.getLastModifiedTime(file).toInstant();
   }
 
   private static boolean isOnlyStaged(Path file, Path staging) {

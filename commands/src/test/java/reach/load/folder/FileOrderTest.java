@@ -3,13 +3,18 @@ package reach.load.folder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.base.Refusal;
@@ -17,6 +22,20 @@ import reach.base.Refusal;
 class FileOrderTest {
   private static final String UUID_A = "9a1b2c3d-1111-4222-8333-444444444444";
   private static final String UUID_B = "0f1b2c3d-aaaa-4222-8333-444444444444";
+
+  private static List<Path> inOrder(List<Path> files) {
+    return Uncheck.get(() -> FileOrder.of(files, _ -> Instant.EPOCH));
+  }
+
+  /// Each name is followed by `@` and the second at which its file was written.
+  private static List<Path> inOrderWithTimes(String names) throws IOException {
+    Map<Path, Instant> times = new HashMap<>();
+    for (String name : names.split(" ", -1)) {
+      String[] parts = name.split("@", -1);
+      times.put(Path.of(parts[0]), Instant.ofEpochSecond(Long.parseLong(parts[1])));
+    }
+    return FileOrder.of(List.copyOf(times.keySet()), times::get);
+  }
 
   private static List<Path> paths(String names) {
     return Stream.of(names.split(" ", -1)).map(Path::of).toList();
@@ -60,8 +79,8 @@ class FileOrderTest {
       })
   void filesGoByATimeThatStartsWithItsYearAndThenByOneCounter(String names) {
     List<Path> files = paths(names);
-    assertThat(FileOrder.of(files.reversed())).isEqualTo(files);
-    assertThat(FileOrder.of(files)).isEqualTo(files);
+    assertThat(inOrder(files.reversed())).isEqualTo(files);
+    assertThat(inOrder(files)).isEqualTo(files);
   }
 
   @ParameterizedTest
@@ -99,8 +118,40 @@ class FileOrderTest {
       })
   void namesWithNoSureOrderAreRefused(String names) {
     for (List<Path> files : List.of(paths(names), paths(names).reversed())) {
-      assertThatThrownBy(() -> FileOrder.of(files)).hasMessageContaining("name the files");
+      assertThatThrownBy(() -> inOrder(files)).hasMessageContaining("name the files");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "changes.1.csv.gz@0 changes.2.csv.gz@0 changes.3.csv.gz@0",
+        "changes.csv.4@0 changes.csv.5.gz@0",
+        "web2.1.csv@0 web2.2.csv@0",
+        "daily.0/c.csv@0 daily.1/c.csv@0",
+        "c-1.csv@40 c-2.csv@20 c-3.csv@0",
+        "c_001.csv@90000 c_002.csv@0",
+        "c.2027-01-07.1.csv@60 c.2027-01-07.2.csv@0",
+        "c-1.csv@30000 c-2.csv@10000 c-3.csv@20000"
+      })
+  void aCounterThatMayFallWithTimeIsRefused(String names) {
+    assertThatThrownBy(() -> inOrderWithTimes(names)).hasMessageContaining("the oldest first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "part-00000.csv@100 part-00001.csv@0",
+        "part-1.csv@1 part-2.csv@0",
+        "part-8.csv@50 part-9.csv@90 part-10.csv@0",
+        "c-1.csv@0 c-2.csv@90000",
+        "c.2027-01-07.1.csv@0 c.2027-01-07.2.csv@0",
+        "c.1799317805.csv@0 c.1801011200.csv@0",
+        "c.000.csv@0 c.001.csv@0",
+        "2027-01-07.csv@90000 2027-01-08.csv@0"
+      })
+  void filesThatWereWrittenOrCopiedTogetherGoByTheirNames(String names) throws IOException {
+    assertThat(inOrderWithTimes(names)).isEqualTo(paths(names.replaceAll("@\\d+", "")));
   }
 
   @ParameterizedTest
@@ -142,7 +193,7 @@ class FileOrderTest {
               .distinct()
               .toList();
       try {
-        assertThat(FileOrder.of(files.reversed())).isEqualTo(files);
+        assertThat(inOrder(files.reversed())).isEqualTo(files);
       } catch (Refusal refusal) {
         assertThat(refusal).hasMessageContaining("name the files");
       }
