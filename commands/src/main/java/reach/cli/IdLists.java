@@ -14,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import reach.api.IdLimits;
 import reach.api.SearchRequest;
@@ -50,7 +51,8 @@ record IdLists(ReachClient client, When when) {
               /* needsLineEnd= */ false,
               this::refuseSegments,
               this::hasHad);
-      all.addAll(unescaped(meant(withoutTotals(lines)), "name it on the command line"));
+      all.addAll(
+          unescaped(meant(withoutTotals(lines)), "name it on the command line", this::existing));
     }
     return all;
   }
@@ -83,7 +85,7 @@ record IdLists(ReachClient client, When when) {
   }
 
   /// A line that a segment has as it is needs `verbatim`. Otherwise a repeat of a deletion would
-  /// find that segment gone, and delete the bare one.
+  /// find that segment gone, and delete the bare or the decoded one.
   List<String> toChange(Path file, boolean verbatim, boolean needsLineEnd) {
     List<Line> lines =
         SegmentFile.read(
@@ -107,16 +109,19 @@ record IdLists(ReachClient client, When when) {
             "pass --verbatim-ids if it is meant as written, or write it bare");
       }
     }
-    return unescaped(ids, "pass --verbatim-ids");
+    return unescaped(
+        ids, "pass --verbatim-ids", escaped -> escaped.filter(this::hasHad).collect(toSet()));
   }
 
   /// Decodes each ID that is a database's spelling of a segment.
   ///
   /// @param asWritten how to name a segment that has such a spelling itself
-  private List<String> unescaped(List<String> ids, String asWritten) {
+  /// @param rivals finds the IDs that may be meant as they are written
+  private List<String> unescaped(
+      List<String> ids, String asWritten, Function<Stream<String>, Set<String>> rivals) {
     Set<String> escaped =
         ids.stream().filter(id -> Escapes.areIn(id) && hasHad(Escapes.decode(id))).collect(toSet());
-    Optional<String> both = existing(escaped.stream()).stream().min(BY_BYTES);
+    Optional<String> both = rivals.apply(escaped.stream()).stream().min(BY_BYTES);
     if (both.isPresent()) {
       throw twoReadings(
           both.get(),

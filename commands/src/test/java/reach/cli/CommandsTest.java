@@ -277,7 +277,16 @@ class CommandsTest {
         .contains("backslash", "--verbatim-ids");
     run(new DeleteCommand(), gateway, "--segment-file", list, "--verbatim-ids");
     assertThat(segments).containsExactly("Women's Used");
-    run(new DeleteCommand(), gateway, "--segment-file", list);
+    assertThat(run(new DeleteCommand(), gateway, "--segment-file", list).err())
+        .contains("backslash", "--verbatim-ids");
+    assertThat(segments).containsExactly("Women's Used");
+
+    Function<FakeGateway.Request, FakeGateway.Reply> neverHadTheSpelling =
+        asked ->
+            asked.uri().startsWith("/v1/segment-ids") && asked.uri().contains("%5C")
+                ? new FakeGateway.Reply(200, "{\"known\":false}")
+                : gateway.apply(asked);
+    run(new DeleteCommand(), neverHadTheSpelling, "--segment-file", list);
     assertThat(segments).isEmpty();
   }
 

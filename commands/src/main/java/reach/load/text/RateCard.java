@@ -159,13 +159,15 @@ public final class RateCard {
             () -> new BadInput("the header must have segment, and one or both of name and cpm"));
   }
 
-  /// Whether it starts as `reach segments --csv` does, less any column of details.
+  /// Whether it starts as `reach segments --csv` does, less any column of details. That has no
+  /// tabs.
   private static boolean isListing(Header header) {
-    return header.names().stream()
-        .map(Schema::plain)
-        .limit(LISTING.size())
-        .toList()
-        .equals(LISTING);
+    return header.delimiter() != '\t'
+        && header.names().stream()
+            .map(Schema::plain)
+            .limit(LISTING.size())
+            .toList()
+            .equals(LISTING);
   }
 
   static boolean namesDetail(String column) {

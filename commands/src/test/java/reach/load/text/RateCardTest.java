@@ -120,6 +120,7 @@ class RateCardTest {
     assertThat(read("segment,name,cpm~a,Autos\\, Luxury,2~")).contains("backslash");
     assertThat(read(card, "--verbatim-ids")).isEqualTo("a>Women\\'s shoes>2");
     assertThat(read("segment,name,cpm~a,AC\\DC,2~")).isEqualTo("a>AC\\DC>2");
+    assertThat(read("segment\tsize\tname~a\t3\tWomen\\'s shoes~")).contains("backslash");
     assertThat(read("segment,size,name,cpm~a,3,CORP\\tom,2~")).isEqualTo("a>CORP\\tom>2");
   }
 
