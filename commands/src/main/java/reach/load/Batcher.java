@@ -2,18 +2,15 @@ package reach.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reach.api.IdLimits;
@@ -31,6 +28,9 @@ final class Batcher {
 
   /// What one lane may hold in the batches of many days.
   private static final int LANE_BYTES = 2 * MOST_BYTES;
+
+  /// Room for a year's days in a few waves. Each batch takes some kilobytes, however small it is.
+  private static final int MOST_LANE_BATCHES = 1_500;
 
   private static final int NO_DAY = Integer.MIN_VALUE;
 
@@ -94,9 +94,9 @@ final class Batcher {
     }
   }
 
-  /// Sends every row, unless an update is half read.
+  /// Sends every row, unless an update may be half read.
   void flush() {
-    commits.releaseIfSafe(appender);
+    commits.pause(appender);
     flushLanes();
   }
 
@@ -116,7 +116,7 @@ final class Batcher {
   /// Sends every row.
   void finish() {
     commits.send(appender);
-    flush();
+    flushLanes();
   }
 
   private void append(PairChange pair) {
@@ -126,15 +126,32 @@ final class Batcher {
     }
   }
 
-  /// The batches that one lane is filling. A batch has one day, and they are sent by rising day.
+  /// A batch's place among those of its lane, which are sent in this order. A batch has one day.
+  private record Turn(int wave, int day) implements Comparable<Turn> {
+    static final Turn FIRST = new Turn(0, NO_DAY);
+
+    @Override
+    public int compareTo(Turn other) {
+      return wave != other.wave
+          ? Integer.compare(wave, other.wave)
+          : Integer.compare(day, other.day);
+    }
+
+    /// The first turn of a day that is not before this one.
+    Turn next(int ofDay) {
+      return new Turn(ofDay < day ? wave + 1 : wave, ofDay);
+    }
+  }
+
+  /// The batches that one lane is filling.
   private final class Lane {
     private final int number;
-    private final Int2ObjectSortedMap<Body> byDay = new Int2ObjectAVLTreeMap<>();
+    private final TreeMap<Turn, Body> bodies = new TreeMap<>();
 
     /// If order matters beside days: for each pair, the last of the batches that have it.
-    private final Long2IntMap lastDays = new Long2IntOpenHashMap();
+    private final Long2ObjectMap<Turn> lastRows = new Long2ObjectOpenHashMap<>();
 
-    private final LongSet removed = new LongOpenHashSet();
+    private final Long2ObjectMap<Turn> lastRemovals = new Long2ObjectOpenHashMap<>();
     private int bytes;
 
     Lane(int number) {
@@ -142,37 +159,32 @@ final class Batcher {
     }
 
     void append(PairChange pair) {
-      int day = dayFor(pair);
-      Body body = byDay.get(day);
-      if (body == null) {
-        body = new Body();
-        byDay.put(day, body);
-      }
+      Body body = bodies.computeIfAbsent(turnOf(pair), _ -> new Body());
       bytes += body.append(pair);
-      if (byDay.size() > 1 && (body.isFull() || bytes > mostLaneBytes)) {
+      boolean isFull = bytes > mostLaneBytes || bodies.size() > MOST_LANE_BATCHES;
+      if (bodies.size() > 1 && (body.isFull() || isFull)) {
         flushLanes();
       } else if (body.isFull()) {
         flush();
       }
     }
 
-    /// A removal needs no day, so it joins the last batch with its pair. An add may not be sent
-    /// before a removal that came first.
-    private int dayFor(PairChange pair) {
+    /// Adds commute. A removal needs no day, so it joins the last batch with its pair. An add may
+    /// not be sent before a removal that came first.
+    private Turn turnOf(PairChange pair) {
       int day = pair.day() == null ? NO_DAY : Math.toIntExact(pair.day().toEpochDay());
       if (options.dayColumn == null || !options.isOrdered()) {
-        return day;
+        return Turn.FIRST.next(day);
       }
-      long hash = pair.hash();
+      long key = pair.key();
+      Turn last = lastRows.getOrDefault(key, Turn.FIRST);
       if (pair.removes()) {
-        removed.add(hash);
-        return lastDays.getOrDefault(hash, NO_DAY);
+        lastRemovals.put(key, last);
+        return last;
       }
-      if (day < lastDays.getOrDefault(hash, NO_DAY) && removed.contains(hash)) {
-        flush();
-      }
-      lastDays.put(hash, Math.max(day, lastDays.getOrDefault(hash, NO_DAY)));
-      return day;
+      Turn turn = lastRemovals.getOrDefault(key, Turn.FIRST).next(day);
+      lastRows.put(key, turn.compareTo(last) > 0 ? turn : last);
+      return turn;
     }
 
     private void flush() {
@@ -183,18 +195,18 @@ final class Batcher {
 
     /// Returns whether batches are left. No row may be added until there are none.
     boolean sendFirst() {
-      if (!byDay.isEmpty()) {
-        int day = byDay.firstIntKey();
-        Body body = byDay.remove(day);
+      if (!bodies.isEmpty()) {
+        int day = bodies.firstKey().day();
+        Body body = bodies.pollFirstEntry().getValue();
         byte[] csv = Arrays.copyOf(body.buffer, body.length);
         destination.send(number, csv, day == NO_DAY ? null : LocalDate.ofEpochDay(day), body.pairs);
       }
-      if (byDay.isEmpty()) {
-        lastDays.clear();
-        removed.clear();
+      if (bodies.isEmpty()) {
+        lastRows.clear();
+        lastRemovals.clear();
         bytes = 0;
       }
-      return !byDay.isEmpty();
+      return !bodies.isEmpty();
     }
   }
 

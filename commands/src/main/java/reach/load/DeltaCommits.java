@@ -1,15 +1,12 @@
 package reach.load;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static reach.load.row.RowChange.BAD_VERSION;
 import static reach.load.row.RowChange.NO_VERSION;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import reach.load.input.BadInput;
 import reach.load.row.ChangeColumns;
@@ -19,9 +16,11 @@ import reach.load.row.RowChange;
 /// Puts the rows of Delta's change feed in an order in which the last for a pair wins.
 ///
 /// A commit's rows come in any order, and a pair that it both removes and adds stays. So its rows
-/// are held, and its removals go first, less those of pairs that it adds. Without versions, a
-/// commit is taken to be some preimages and the postimages after them, and only what is left of
-/// them must pass the check of [UnorderedPairs].
+/// are held for a while, and its removals go first, less those of pairs that it adds. An add that
+/// has gone already is sent again after a removal that may be of the same pair.
+///
+/// Without versions, a commit is taken to be some preimages and the postimages after them, and only
+/// what is left of them must pass the check of [UnorderedPairs].
 ///
 /// Other feeds say `delete` too, and keep the order of their rows. So the versions must be in order
 /// only once a row has a word that is Delta's alone.
@@ -30,20 +29,19 @@ import reach.load.row.RowChange;
 final class DeltaCommits {
   private static final int MOST_HELD = 200_000;
   private static final int MOST_REMEMBERED = 3_000_000;
+  private static final int MOST_HEAP_BYTES = 16 << 20;
 
   private final int mostHeld;
-  private final int mostRemembered;
+  private final long mostHeapBytes;
   private final List<PairChange> removals = new ArrayList<>();
   private final List<PairChange> adds = new ArrayList<>();
 
-  /// How many of [#adds] have been sent. They are kept to outweigh later removals.
-  private int sentAdds;
-
-  /// The adds of this commit that have been passed on, and so can no longer follow a removal.
-  private LongSet passed = new LongOpenHashSet();
+  /// The adds of this commit that have been passed on.
+  private CommitAdds passed;
 
   private final UnorderedPairs unordered;
   private boolean holdsUnversioned;
+  private boolean heldAtLastPause;
   private long version = NO_VERSION;
   private Op last = Op.ADD;
   private boolean hadPostimageFirst;
@@ -51,13 +49,14 @@ final class DeltaCommits {
   private boolean isOfDelta;
 
   DeltaCommits() {
-    this(MOST_HELD, MOST_REMEMBERED);
+    this(MOST_HELD, MOST_HEAP_BYTES);
   }
 
-  DeltaCommits(int mostHeld, int mostRemembered) {
+  DeltaCommits(int mostHeld, long mostHeapBytes) {
     this.mostHeld = mostHeld;
-    this.mostRemembered = mostRemembered;
-    unordered = new UnorderedPairs(mostRemembered);
+    this.mostHeapBytes = mostHeapBytes;
+    passed = new CommitAdds(mostHeapBytes);
+    unordered = new UnorderedPairs(MOST_REMEMBERED);
   }
 
   /// Takes one row's pairs, or refuses them all.
@@ -72,8 +71,8 @@ final class DeltaCommits {
               .formatted(ChangeColumns.VERSION));
     }
     if (row.version() == NO_VERSION ? startsWithoutVersion(op) : startsVersion(row.version())) {
-      release(out);
-      passed = passed.isEmpty() ? passed : new LongOpenHashSet();
+      passOn(out);
+      passed = passed.isEmpty() ? passed : new CommitAdds(mostHeapBytes);
     }
     last = op;
     if (row.version() == NO_VERSION && (op == Op.INSERT || op == Op.DELETE)) {
@@ -85,15 +84,10 @@ final class DeltaCommits {
       return;
     }
     holdsUnversioned = row.version() == NO_VERSION;
-    if (op.adds()) {
-      adds.addAll(pairs);
-    } else {
-      pairs.forEach(this::refuseIfAdded);
-      removals.addAll(pairs);
-    }
+    (op.adds() ? adds : removals).addAll(pairs);
     // A preimage waits for the postimage that may come next.
     if (adds.size() + removals.size() >= (op.adds() ? mostHeld : 2 * mostHeld)) {
-      release(out);
+      send(out);
     }
   }
 
@@ -122,17 +116,11 @@ final class DeltaCommits {
     return !goesOn;
   }
 
-  private void refuseIfAdded(PairChange removal) {
-    if (passed.size() >= mostRemembered || passed.contains(removal.hash())) {
-      throw new BadInput(
-          "commit %d may remove a pair that it added far above; sort each commit's deletes and preimages before its other rows"
-              .formatted(version));
-    }
-  }
-
-  /// For a pause in the rows. It passes them on, unless a preimage waits for its postimage.
-  void releaseIfSafe(Consumer<PairChange> out) {
-    if (last != Op.UPDATE_PREIMAGE) {
+  /// For a pause in the rows. A preimage waits for its postimage: with versions for one pause,
+  /// since that may have come already.
+  void pause(Consumer<PairChange> out) {
+    heldAtLastPause = last == Op.UPDATE_PREIMAGE && (holdsUnversioned || !heldAtLastPause);
+    if (!heldAtLastPause) {
       send(out);
     }
   }
@@ -143,47 +131,44 @@ final class DeltaCommits {
     unordered.refuseIfInDoubt();
   }
 
-  /// Sends the rows that are held, and keeps only hashes of the adds.
-  private void release(Consumer<PairChange> out) {
-    send(out);
-    for (PairChange add : adds) {
-      if (version != NO_VERSION && passed.size() < mostRemembered) {
-        passed.add(add.hash());
-      }
-    }
-    adds.clear();
-    sentAdds = 0;
-  }
-
   /// Passes on the rows that wait. Their commit may still go on, as in the next file.
   void send(Consumer<PairChange> out) {
-    List<PairChange> unsent = adds.subList(sentAdds, adds.size());
-    Set<String> kept = new HashSet<>();
-    if (!removals.isEmpty()) {
-      Set<String> added = new HashSet<>();
-      adds.forEach(add -> added.add(keyOf(add)));
-      removals.stream().map(DeltaCommits::keyOf).filter(added::contains).forEach(kept::add);
-      removals.removeIf(removal -> kept.contains(keyOf(removal)));
-    }
-    if (holdsUnversioned) {
-      removals.forEach(unordered::remove);
-      for (PairChange add : unsent) {
-        if (kept.contains(keyOf(add))) {
-          unordered.keep(add);
-        } else {
-          unordered.add(add);
-        }
-      }
-    }
-    if (!unordered.isInDoubt()) {
-      removals.forEach(out);
-      unsent.forEach(out);
-    }
-    removals.clear();
-    sentAdds = adds.size();
+    List<PairChange> sent = List.copyOf(adds);
+    passOn(out);
+    sent.forEach(passed::add);
   }
 
-  private static String keyOf(PairChange pair) {
-    return new String(pair.segment(), ISO_8859_1) + ',' + new String(pair.household(), ISO_8859_1);
+  private void passOn(Consumer<PairChange> out) {
+    if (removals.isEmpty() && adds.isEmpty()) {
+      return;
+    }
+    Map<String, Boolean> isRemovedToo = new HashMap<>();
+    if (!removals.isEmpty()) {
+      adds.forEach(add -> isRemovedToo.put(add.spelling(), false));
+    }
+    List<PairChange> changes = new ArrayList<>();
+    for (PairChange removal : removals) {
+      List<PairChange> earlier = passed.like(removal);
+      if (isRemovedToo.replace(removal.spelling(), true) == null
+          && earlier.stream().noneMatch(add -> add.spelling().equals(removal.spelling()))) {
+        changes.add(removal);
+        changes.addAll(earlier);
+      }
+    }
+    changes.addAll(adds);
+    for (PairChange change : holdsUnversioned ? changes : List.<PairChange>of()) {
+      if (change.removes()) {
+        unordered.remove(change);
+      } else if (isRemovedToo.getOrDefault(change.spelling(), false)) {
+        unordered.keep(change);
+      } else {
+        unordered.add(change);
+      }
+    }
+    removals.clear();
+    adds.clear();
+    if (!unordered.isInDoubt()) {
+      changes.forEach(out);
+    }
   }
 }

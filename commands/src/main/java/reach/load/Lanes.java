@@ -1,9 +1,5 @@
 package reach.load;
 
-import reach.api.DigestForm;
-import reach.api.DigestText;
-import reach.wire.Checksum;
-
 /// Divides a load's pairs among lanes, each of which fills batches of its own.
 ///
 /// @param serial whether a lane's batches must be saved one after the other
@@ -14,8 +10,6 @@ record Lanes(int count, boolean serial, Chooser chooser) {
   /// In place of a lane: the pair is not sent.
   static final int NONE = -1;
 
-  private static final byte CASE_BIT = 'a' - 'A';
-
   @FunctionalInterface
   interface Chooser {
     /// Takes the IDs as CSV cells. Several threads may call it.
@@ -25,15 +19,6 @@ record Lanes(int count, boolean serial, Chooser chooser) {
   /// Keeps the order of each household's rows, and so of each pair's.
   static Lanes byHousehold(int count) {
     return new Lanes(
-        count, true, (_, household) -> Math.floorMod(Checksum.of(caseless(household)), count));
-  }
-
-  /// The same bytes for all spellings that a cluster may fold into one household.
-  static byte[] caseless(byte[] id) {
-    byte[] bytes = DigestText.converted(id, DigestForm.HEX).clone();
-    for (int at = 0; at < bytes.length; at++) {
-      bytes[at] |= CASE_BIT;
-    }
-    return bytes;
+        count, true, (_, household) -> Math.floorMod(PairKey.ofHousehold(household), count));
   }
 }

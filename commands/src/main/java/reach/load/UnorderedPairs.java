@@ -50,7 +50,7 @@ final class UnorderedPairs {
   }
 
   private void check(PairChange pair, LongSet opposite) {
-    if (doubt == null && opposite.contains(pair.hash())) {
+    if (doubt == null && opposite.contains(pair.key())) {
       doubt =
           "a pair of %s is both added and removed by here"
               .formatted(BadInput.quote(new String(pair.segment(), UTF_8)));
@@ -61,7 +61,7 @@ final class UnorderedPairs {
 
   private void remember(PairChange pair, LongSet same) {
     if (same.size() < mostRemembered) {
-      same.add(pair.hash());
+      same.add(pair.key());
     }
   }
 }

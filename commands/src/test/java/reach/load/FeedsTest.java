@@ -4,26 +4,36 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.ZoneOffset.UTC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reach.api.DigestForm.HEX;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import reach.api.DigestText;
+import reach.base.IdRules;
 import reach.load.row.Op;
 import reach.load.row.RowChange;
 
@@ -48,7 +58,11 @@ class FeedsTest {
     "#T01:00:00+0530, -1",
     "basic, 0",
     "seconds, 0",
-    "seconds000000, 0"
+    "seconds000000, 0",
+    "seconds.123456, 0",
+    "basicT185424Z, 0",
+    "basicT0100+0530, -1",
+    "basicT235959.5-01, 1"
   })
   void aDateOrATimeGivesItsDayInUtc(String form, int later) {
     String cell =
@@ -124,6 +138,44 @@ class FeedsTest {
             Progress.NONE);
 
     assertThat(saved).isNotEmpty().isEqualTo(expected);
+  }
+
+  @Test
+  void lateRowsAfterRemovalsKeepBatchesLarge() throws IOException {
+    var csv = new StringBuilder("segment,household,op,seen\n");
+    for (int household = 0; household < 1_000; household++) {
+      csv.append(
+          "a,#,add,%s\na,#,remove,\na,#,add,%s\n"
+              .formatted(seen, seen.minusDays(1))
+              .replace("#", "h" + household));
+    }
+    Path file = Files.writeString(dir.resolve("a.csv"), csv);
+    List<LocalDate> batches = new ArrayList<>();
+
+    var options = Loaded.options("--op-column=op", "--day-column=seen");
+    new Loader(List.of(file), InputStream.nullInputStream(), options)
+        .load((_, day) -> batches.add(day) ? 1 : 0, 1, Progress.NONE);
+
+    assertThat(batches).containsExactly(seen, seen.minusDays(1));
+  }
+
+  @Test
+  void aJsonNumberWithAFractionIsAUnixTime() {
+    String json = "{\"segment\": \"a\", \"household\": 1, \"seen\": %d.75}\n";
+    assertThat(
+            Loaded.text(json.formatted(seen.toEpochDay() * 86_400 + 86_399), "--day-column=seen")
+                .saved())
+        .containsExactly("a>1@" + seen);
+  }
+
+  @Test
+  void aFolderWhoseTimesRunAgainstItsNumbersSavesNothing() throws IOException {
+    for (int age = 1; age <= 2; age++) {
+      Path log =
+          Files.writeString(dir.resolve("log-" + age + ".csv"), "segment,household,op\na,1,add\n");
+      Files.setLastModifiedTime(log, FileTime.from(Instant.now().minus(Duration.ofDays(age))));
+    }
+    assertThatThrownBy(() -> Loaded.file(dir, "--op-column=op")).hasMessageContaining("oldest");
   }
 
   private static void apply(String change, Map<String, String> days) {
@@ -315,28 +367,86 @@ class FeedsTest {
     List<PairChange> out = new ArrayList<>();
     give(commits, Op.INSERT, "1", out);
     give(commits, Op.DELETE, "2", out);
-    commits.releaseIfSafe(out::add);
+    commits.pause(out::add);
     assertThat(out).extracting(PairChange::removes).containsExactly(true, false);
 
     give(commits, Op.DELETE, "1", out);
     give(commits, Op.INSERT, "2", out);
     commits.send(out::add);
-    assertThat(out)
-        .extracting(pair -> (pair.removes() ? "-" : "") + new String(pair.household(), UTF_8))
-        .containsExactly("-2", "1", "2");
+    assertThat(texts(out)).containsExactly("-2", "1", "2");
   }
 
   @Test
-  void aCommitTooLongToHoldRefusesARemovalThatCouldUndoItsAdd() {
-    var commits = new DeltaCommits(2, 4);
+  void anUpdateWhosePreimagesComeLastWaitsForOnePauseOnly() {
+    var commits = new DeltaCommits();
     List<PairChange> out = new ArrayList<>();
-    give(commits, Op.INSERT, "1", out);
-    give(commits, Op.INSERT, "2", out);
-    give(commits, Op.DELETE, "3", out);
-    assertThatThrownBy(() -> give(commits, Op.DELETE, "1", out)).hasMessageContaining("sort each");
-    List.of("4", "5", "6").forEach(household -> give(commits, Op.INSERT, household, out));
-    assertThatThrownBy(() -> give(commits, Op.DELETE, "7", out)).hasMessageContaining("sort each");
-    assertThat(out).hasSize(6);
+    give(commits, Op.UPDATE_POSTIMAGE, "new", out);
+    give(commits, Op.UPDATE_PREIMAGE, "old", out);
+    commits.pause(out::add);
+    assertThat(out).isEmpty();
+    commits.pause(out::add);
+    assertThat(texts(out)).containsExactly("-old", "new");
+  }
+
+  /// It overwrites a table, in any order and with pauses, and respells some of its digests.
+  @ParameterizedTest
+  @CsvSource({"200000, 16777216", "7, 16777216", "50, 512"})
+  void aCommitOfAnyLengthLeavesItsAddsWhetherOrNotSpellingsAreJoined(int held, int heapBytes) {
+    var random = new Random(5);
+    List<String> before = new ArrayList<>();
+    List<String> after = new ArrayList<>();
+    for (int household = 0; household < 2_000; household++) {
+      byte[] digest = new byte[32];
+      random.nextBytes(digest);
+      String hex = HexFormat.of().formatHex(digest);
+      List<String> spellings =
+          List.of(hex, hex.toUpperCase(Locale.ROOT), Base64.getEncoder().encodeToString(digest));
+      for (List<String> table : List.of(before, after)) {
+        if (random.nextInt(5) > 0) {
+          table.add(spellings.get(random.nextInt(3)));
+        }
+      }
+    }
+    List<String> rows = new ArrayList<>(after);
+    before.forEach(household -> rows.add("-" + household));
+    Collections.shuffle(rows, random);
+    var commits = new DeltaCommits(held, heapBytes);
+    List<PairChange> out = new ArrayList<>();
+    for (String row : rows) {
+      give(commits, row.startsWith("-") ? Op.DELETE : Op.INSERT, row.replace("-", ""), out);
+      if (random.nextInt(300) == 0) {
+        commits.pause(out::add);
+      }
+    }
+    commits.end(out::add);
+
+    UnaryOperator<String> joined = id -> IdRules.foldDigest(DigestText.converted(id, HEX));
+    for (UnaryOperator<String> stored : List.of(joined, UnaryOperator.<String>identity())) {
+      Set<String> segment = new HashSet<>(before.stream().map(stored).toList());
+      for (PairChange change : out) {
+        String household = stored.apply(new String(change.household(), UTF_8));
+        boolean _ = change.removes() ? segment.remove(household) : segment.add(household);
+      }
+      assertThat(segment).isEqualTo(Set.copyOf(after.stream().map(stored).toList()));
+    }
+  }
+
+  @Test
+  void anAddThatIsSentAgainKeepsItsDay() throws IOException {
+    String header = DELTA.replace("\n", ",seen\n");
+    String lower = "ab".repeat(16);
+    String upper = lower.toUpperCase(Locale.ROOT);
+    Files.writeString(dir.resolve("p-0.csv"), header + "a,%s,insert,1,%s\n".formatted(lower, seen));
+    Files.writeString(dir.resolve("p-1.csv"), header + "a,%s,delete,1,\n".formatted(upper));
+    String add = "a>" + lower + "@" + seen;
+    assertThat(Loaded.file(dir, OP, "--day-column=seen").saved())
+        .containsExactly(add, "-a>" + upper, add);
+  }
+
+  private static List<String> texts(List<PairChange> changes) {
+    return changes.stream()
+        .map(pair -> (pair.removes() ? "-" : "") + new String(pair.household(), UTF_8))
+        .toList();
   }
 
   private static void give(DeltaCommits commits, Op op, String household, List<PairChange> out) {

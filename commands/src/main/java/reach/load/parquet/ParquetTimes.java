@@ -43,6 +43,10 @@ final class ParquetTimes {
         return date(bytes.getInt(Long.BYTES) - JULIAN_DAY_OF_1970);
       };
     }
+    // A Unix time with a fraction.
+    if (leaf.type == Type.DOUBLE) {
+      return reader -> String.valueOf((long) reader.getDouble());
+    }
     return ParquetType.spelling(name, leaf, /* verbatim= */ true);
   }
 

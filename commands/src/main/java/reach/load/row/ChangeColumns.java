@@ -1,12 +1,11 @@
 package reach.load.row;
 
-import static java.time.ZoneOffset.UTC;
-
-import java.time.LocalDate;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import reach.load.input.BadInput;
+import tools.jackson.databind.JsonNode;
 
 /// Which of an input's columns say what a row does. For one thread.
 public final class ChangeColumns {
@@ -25,7 +24,7 @@ public final class ChangeColumns {
   /// Why no row may add, or null.
   private final @Nullable String lack;
 
-  private final Days days = new Days(LocalDate.now(UTC));
+  private final Days days = new Days(InstantSource.system());
 
   ChangeColumns(int op, int day, int version, @Nullable String lack) {
     this.lack = lack;
@@ -58,7 +57,10 @@ public final class ChangeColumns {
     if (cell instanceof JsonCell.Text(String text)) {
       return text;
     }
-    throw new BadInput("the day must be text or a whole number");
+    if (cell instanceof JsonCell.NotIds(_, JsonNode value) && value.isNumber()) {
+      return String.valueOf((long) value.doubleValue());
+    }
+    throw new BadInput("the day must be text or a number");
   }
 
   private static long versionIn(JsonCell cell) {

@@ -4,6 +4,7 @@ import static java.time.ZoneOffset.UTC;
 
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -23,7 +24,11 @@ final class Days {
   private static final int SECONDS_DIGITS = 10;
 
   /// Seconds since 1970, or thousandths, millionths or billionths of them, for days from 2001 on.
-  private static final Pattern COUNT = Pattern.compile("[1-9]\\d{9}(\\d{3}){0,3}");
+  private static final Pattern COUNT = Pattern.compile("[1-9]\\d{9}(\\d{3}){0,3}(\\.\\d+)?");
+
+  /// ISO's basic form of a time, as in `20270105T093000Z`.
+  private static final Pattern BASIC_TIME =
+      Pattern.compile("(\\d{4})(\\d\\d)(\\d\\d)T(\\d\\d)(\\d\\d)(?:[0-5]\\d(?:[.,]\\d+)?)?(?!\\d)");
 
   /// Its parts are at fixed places, as in `2027-01-05T09:30`, and its only group is the offset.
   private static final Pattern TIME =
@@ -32,12 +37,14 @@ final class Days {
               + " ?(?:Z|UTC|([+-]\\d\\d(?::?\\d\\d)?))?)?");
 
   private final Matcher time = TIME.matcher("");
-  private final LocalDate today;
+  private final InstantSource clock;
+  private LocalDate today;
   private String lastCell = "";
   private LocalDate lastDay;
 
-  Days(LocalDate today) {
-    this.today = today;
+  Days(InstantSource clock) {
+    this.clock = clock;
+    today = LocalDate.ofInstant(clock.instant(), UTC);
     lastDay = today;
   }
 
@@ -50,6 +57,10 @@ final class Days {
   }
 
   private LocalDate checked(String cell, LocalDate day) {
+    // A stream outlasts the day on which it began.
+    if (day.isAfter(today)) {
+      today = LocalDate.ofInstant(clock.instant(), UTC);
+    }
     if (day.isAfter(today.plusDays(1))) {
       throw new BadInput(
           "the day %s is after tomorrow; give the day on which the pair was seen"
@@ -74,6 +85,10 @@ final class Days {
       }
       if (text.length() == BASIC_DATE_DIGITS) {
         return LocalDate.parse(text, DateTimeFormatter.BASIC_ISO_DATE);
+      }
+      Matcher basic = BASIC_TIME.matcher(text);
+      if (basic.lookingAt()) {
+        return parse(basic.replaceFirst("$1-$2-$3T$4:$5"));
       }
       if (COUNT.matcher(text).matches()) {
         long seconds = Long.parseLong(text.substring(0, SECONDS_DIGITS));
