@@ -76,6 +76,10 @@ public sealed interface Command {
   /// has that verdict.
   record Refuse(IdempotencyKey key, Reason reason) implements Command {}
 
+  /// The outcome's number is one more than the index of the first key that is remembered, or 0 if
+  /// none is. From format level 10 on.
+  record FindKey(List<IdempotencyKey> candidates) implements Query {}
+
   /// Bars the fenced changes of settings that are on their way, as a change of one would.
   record BarSettings() implements Command {}
 

@@ -20,16 +20,12 @@ import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import reach.api.Headers;
 import reach.base.Json;
@@ -39,43 +35,14 @@ import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
-import reach.manifest.Envelope;
-import reach.manifest.Outcome;
 import reach.manifest.SignOn;
 import reach.manifest.Subject;
 import reach.manifest.Verdict;
-import reach.runtime.Versioned;
 import reach.wire.FormatLevel;
 import tools.jackson.databind.JsonNode;
 
 /// JWTs of a provider that runs on loopback.
-class SignOnTest extends WithGateway {
-  private static final String PAIRS = "segment,household\n";
-  private static final String PLANNERS = "{'group':'planners','role':'planner'}";
-  private static final String GRANTS =
-      PLANNERS
-          + """
-          ,{'group':'producers','role':'producer'},{'group':'operators','role':'operator'},
-          {'group':'erasers','role':'eraser'},{'group':'backups','role':'backup'},
-          {'group':'acme','role':'producer','prefixes':['acme/']},
-          {'group':'zenith','role':'producer','prefixes':['zenith/']},
-          {'group':'geo','role':'planner','prefixes':['geo/']},
-          {'group':'cars','role':'planner','prefixes':['cars/']}""";
-
-  private TestIssuer issuer;
-
-  @BeforeEach
-  void turnOn() throws IOException {
-    issuer = new TestIssuer(dir);
-    server.found(FormatLevel.THIRD);
-    json(set(GRANTS, ""), 200);
-  }
-
-  @AfterEach
-  void stopIssuer() {
-    issuer.close();
-  }
-
+class SignOnTest extends WithSignOn {
   @Test
   void aGrantOpensTheSameRoutesAsATokenOfItsRole() {
     Map.of(
@@ -217,8 +184,7 @@ class SignOnTest extends WithGateway {
     assertThat(json(call("POST /v1/loads", issuer.jwt("bob", "acme"), opening, key), 200))
         .isNotEqualTo(first);
     problem(call(load, issuer.jwt("bob", "acme"), ""), 403);
-    problem(call(load, issuer.jwt("ann", "zenith"), ""), 403);
-    json(call(load, issuer.jwt("ann", "acme"), ""), 200);
+    json(call(load, issuer.jwt("ann", "zenith"), ""), 200);
   }
 
   @Test
@@ -255,9 +221,48 @@ class SignOnTest extends WithGateway {
     server.beforeAppend =
         () -> json(set("{'group':'zenith','role':'producer','prefixes':['zenith/']}", ""), 200);
     String jwt = issuer.jwt("ann", "acme", "zenith");
+    problem(call("POST /v1/batches", jwt, PAIRS + "acme/1,h\n"), 503);
+    problem(call("POST /v1/batches", jwt, PAIRS + "acme/1,h\n"), 403);
+    assertThat(server.blocks).isEmpty();
+  }
+
+  @Test
+  void aChangeWhoseLastGrantEndsOnItsWayIsRefusedForGood() {
+    server.beforeAppend = () -> json(set(PLANNERS, ""), 200);
+    String jwt = issuer.jwt("ann", "acme", "planners");
     assertThat(problem(call("POST /v1/batches", jwt, PAIRS + "acme/1,h\n"), 401))
         .contains("grant has ended");
     assertThat(server.blocks).isEmpty();
+  }
+
+  @Test
+  void aChangeWhoseGrantIsWidenedOnItsWayCanBeRetried() {
+    server.beforeAppend =
+        () -> json(set("{'group':'acme','role':'producer','prefixes':['b/','acme/']}", ""), 200);
+    String jwt = issuer.jwt("ann", "acme");
+    problem(call("POST /v1/batches", jwt, PAIRS + "acme/1,h\n", "Idempotency-Key", "k"), 503);
+    json(call("POST /v1/batches", jwt, PAIRS + "acme/1,h\n", "Idempotency-Key", "k"), 200);
+    assertThat(server.blocks).hasSize(1);
+  }
+
+  @Test
+  void aSubjectInSeveralGroupsOvertakesNoUnrelatedTeam() {
+    json(set(GRANTS + ",{'group':'eu','role':'producer','prefixes':['eu/']}", ""), 200);
+    long mark = json(server.get("/v1/fence"), 200).get("mark").asLong();
+    String fence = "seen=%d, began=%d, overtaken=0".formatted(mark, mark);
+    json(call("POST /v1/batches", issuer.jwt("ann", "acme", "eu"), PAIRS + "eu/1,h\n"), 200);
+    server.machine.restore(server.machine.save());
+
+    Map.of("zenith", 200, "eu", 412)
+        .forEach(
+            (group, status) -> {
+              String removal = "segment,household,op\n%s/1,h,remove\n".formatted(group);
+              String[] headers = {"Idempotency-Key", group, Headers.FENCE, fence};
+              assertThat(
+                      call("POST /v1/batches", issuer.jwt("bob", group), removal, headers)
+                          .statusCode())
+                  .isEqualTo(status);
+            });
   }
 
   @Test
@@ -265,9 +270,9 @@ class SignOnTest extends WithGateway {
     List<String> held = List.of(setting().grants().getFirst().id());
     List<ChangeRequest> requests =
         Stream.of(
-                new Subject("oidc:valid", held, 2_001),
-                new Subject("oidc:expired", held, 2_000),
-                new Subject("oidc:ended", List.of(held.getFirst(), "another"), 2_001))
+                new Subject("oidc:valid", held, 2_001, true),
+                new Subject("oidc:expired", held, 2_000, true),
+                new Subject("oidc:ended", List.of(held.getFirst(), "another"), 2_001, true))
             .map(subject -> ChangeRequest.PLAIN.sentWith(subject.name(), subject))
             .toList();
     apply(new Command.Stamp(2_000));
@@ -316,6 +321,7 @@ class SignOnTest extends WithGateway {
     json(call("POST /v1/tokens", jwt, "{'name':'t','role':'operator','expires_seconds':60}"), 201);
     assertThat(problem(call("POST /v1/sign-on", jwt, body(issuer.url(), PLANNERS, "")), 403))
         .contains("outlive");
+    problem(call("DELETE /v1/sign-on", jwt, ""), 403);
     assertThat(setting()).isEqualTo(before);
   }
 
@@ -368,41 +374,6 @@ class SignOnTest extends WithGateway {
         .map(route -> route + " " + call(route, token, "").statusCode())
         .filter(answer -> answer.matches(".* 40[13]"))
         .toList();
-  }
-
-  private SignOn setting() {
-    return server.machine.layout().view().signOn();
-  }
-
-  private HttpResponse<String> set(String grants, String more) {
-    return asOperator("POST /v1/sign-on", body(issuer.url(), grants, more));
-  }
-
-  private static String body(String url, String grants, String more) {
-    return "{'issuer':'%s','audience':'reach','grants':[%s]%s}".formatted(url, grants, more);
-  }
-
-  private HttpResponse<String> snapshot(String token) {
-    return call("GET /v1/snapshot", token, "");
-  }
-
-  private HttpResponse<String> asOperator(String route, String body) {
-    return call(route, TestGateway.TOKEN, body);
-  }
-
-  private HttpResponse<String> call(String route, String token, String body, String... headers) {
-    String[] parts = route.replaceAll("\\{\\w+}", "nobody").split(" ", -1);
-    var request =
-        server
-            .anonymous(parts[1])
-            .header("Authorization", "Bearer " + token)
-            .method(parts[0], BodyPublishers.ofString(body.replace('\'', '"')));
-    return server.send(headers.length == 0 ? request : request.headers(headers));
-  }
-
-  private Outcome apply(Command command) {
-    byte[] outcome = server.machine.apply(Versioned.write(new Envelope(0, command)));
-    return Versioned.read(outcome, Outcome.class);
   }
 
   private static String signed(JWSHeader header, JWTClaimsSet claims, JWSSigner signer)

@@ -15,10 +15,9 @@ import reach.manifest.IdempotencyKey;
 /// safe from a copy of that folder only if the text cannot be guessed, or the issuer's own secret
 /// is safe. Any other request is refused.
 ///
-/// @param authorization the request's header
-/// @param issuerIsSafe whether no folder gives the secret in that header
-public record KeyedSecret(
-    String authorization, boolean issuerIsSafe, String keyText, IdempotencyKey key) {
+/// @param issuer the request's `Authorization` header, or a secret of its JWT's subject
+/// @param issuerIsSafe whether no folder gives that
+public record KeyedSecret(String issuer, boolean issuerIsSafe, String keyText, IdempotencyKey key) {
   private static final Pattern RANDOM_UUID =
       Pattern.compile(
           "(?i)[0-9a-f]{8}-?[0-9a-f]{4}-?4[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}");
@@ -34,6 +33,6 @@ public record KeyedSecret(
   /// @param viewVersion makes the secret differ once the key is used anew
   public String at(long viewVersion) {
     String purpose = key.name() + " " + key.digest() + " " + viewVersion + " " + keyText;
-    return IssuedSecrets.lasting(Secrets.derive(authorization, purpose));
+    return IssuedSecrets.lasting(Secrets.derive(issuer, purpose));
   }
 }

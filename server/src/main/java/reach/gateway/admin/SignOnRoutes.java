@@ -85,11 +85,7 @@ public record SignOnRoutes(Backend backend) {
   public Reply set(Exchange exchange) throws IOException {
     var idempotency = new Idempotency(exchange, backend);
     SignOn wanted = settingIn(idempotency.readJson(SETTINGS));
-    if (exchange.caller().endMillis() != Long.MAX_VALUE) {
-      throw new Refusal(
-          Reason.FORBIDDEN,
-          "your token expires, and the grants would outlive it; use an operator's token that does not");
-    }
+    requireLastingToken(exchange);
     return Idempotency.reply(
         change(exchange, idempotency, known -> completed(wanted, known)), shown(wanted));
   }
@@ -97,7 +93,16 @@ public record SignOnRoutes(Backend backend) {
   public Reply end(Exchange exchange) throws IOException {
     var idempotency = new Idempotency(exchange, backend);
     idempotency.skipBody();
+    requireLastingToken(exchange);
     return Idempotency.reply(change(exchange, idempotency, _ -> null), Map.of());
+  }
+
+  private static void requireLastingToken(Exchange exchange) {
+    if (exchange.caller().endMillis() != Long.MAX_VALUE) {
+      throw new Refusal(
+          Reason.FORBIDDEN,
+          "your token expires, and the setting would outlive it; use an operator's token that does not");
+    }
   }
 
   /// It may end a grant whose subjects have the turn, so it waits no more than a revocation does.
@@ -142,7 +147,8 @@ public record SignOnRoutes(Backend backend) {
         text(body, "scope", "openid"),
         grants,
         UUID.randomUUID().toString(),
-        new SignOn.Published(List.of(), null, null));
+        new SignOn.Published(List.of(), null, null),
+        /* former= */ null);
   }
 
   /// @param source what else decides who is in the group

@@ -11,11 +11,14 @@ import reach.api.Bearer;
 import reach.api.IssuedToken;
 import reach.api.When;
 import reach.base.Deadline;
+import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.IssuedSecrets;
+import reach.cluster.Secrets;
 import reach.gateway.change.Idempotency;
 import reach.gateway.change.TurnTaking;
 import reach.gateway.http.Backend;
+import reach.gateway.http.Caller;
 import reach.gateway.http.Exchange;
 import reach.gateway.http.JsonBody;
 import reach.gateway.http.JsonBody.Fields;
@@ -24,7 +27,9 @@ import reach.gateway.http.JsonBody.Text;
 import reach.gateway.http.JsonBody.Whole;
 import reach.gateway.http.Reply;
 import reach.log.Saved;
+import reach.manifest.ChangeRequest;
 import reach.manifest.IdempotencyKey;
+import reach.manifest.Outcome;
 import reach.manifest.Token;
 import reach.manifest.client.Administration;
 
@@ -62,20 +67,46 @@ public record TokenRoutes(Backend backend) {
     if (key == null) {
       return Reply.json(201, shown(wanted, admin.createToken(wanted, checkIssuer, deadline)));
     }
-    String authorization = String.valueOf(exchange.context().header("Authorization"));
-    boolean issuerIsSafe =
-        exchange.caller().bearer() != null
-            && IssuedSecrets.isLasting(Bearer.tokenIn(authorization));
-    var keyed = new KeyedSecret(authorization, issuerIsSafe, idempotency.keyOrUnique(), key);
+    List<KeyedSecret> secrets = secretsOf(exchange, idempotency.keyOrUnique(), key);
     try {
-      String secret = admin.createToken(wanted, keyed::at, checkIssuer, deadline);
+      String secret = admin.createToken(wanted, secrets.getFirst()::at, checkIssuer, deadline);
       return Reply.json(201, shown(wanted, secret));
     } catch (Refusal refusal) {
-      Saved first = idempotency.settle(refusal);
+      Saved first = firstCopy(refusal, key, idempotency, deadline);
       // The key is kept with one more than the view that its first copy named.
-      String secret = keyed.at(first.snapshot() - 1);
-      return Idempotency.reply(first, 201, shown(admin.recallToken(secret), secret));
+      Administration.Made made =
+          admin.recallToken(secrets.stream().map(each -> each.at(first.snapshot() - 1)).toList());
+      return Idempotency.reply(first, 201, shown(made.token(), made.secret()));
     }
+  }
+
+  /// The ways in which a copy of the request may have made its secret, with the present one first.
+  /// A subject's follows from its JWT only below format level 10, so that 0.9.0 finds the same.
+  private static List<KeyedSecret> secretsOf(Exchange exchange, String text, IdempotencyKey key) {
+    String header = String.valueOf(exchange.context().header("Authorization"));
+    Caller caller = exchange.caller();
+    boolean isSafe = caller.bearer() != null && IssuedSecrets.isLasting(Bearer.tokenIn(header));
+    var byHeader = new KeyedSecret(header, isSafe, text, key);
+    String salt = caller.owner().signer().salt();
+    // No key holds a line break, so no signature gives this purpose away.
+    return salt == null
+        ? List.of(byHeader)
+        : List.of(
+            new KeyedSecret(Secrets.derive(salt, "issued\ntokens"), false, text, key), byHeader);
+  }
+
+  /// Throws the refusal unless another copy has made the token. A later copy asks for a later end,
+  /// which its sender's own token may no longer outlast.
+  private Saved firstCopy(
+      Refusal refusal, IdempotencyKey key, Idempotency idempotency, Deadline deadline) {
+    if (refusal.reason() == Reason.FORBIDDEN) {
+      Outcome judged = backend.manifest().judge(new ChangeRequest(key, null), deadline);
+      long first = judged.verdicts().getFirst().firstSnapshot();
+      if (first > 0) {
+        return new Saved(first, true);
+      }
+    }
+    return idempotency.settle(refusal);
   }
 
   public Reply revoke(Exchange exchange) throws IOException {

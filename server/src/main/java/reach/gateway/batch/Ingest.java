@@ -45,6 +45,7 @@ import reach.gateway.change.Idempotency;
 import reach.gateway.change.RemovalRoom;
 import reach.gateway.http.Backend;
 import reach.gateway.http.BulkInput;
+import reach.gateway.http.Caller;
 import reach.gateway.http.ClusterName;
 import reach.gateway.http.Exchange;
 import reach.gateway.http.Limits;
@@ -190,7 +191,7 @@ public final class Ingest {
     var idempotency = new Idempotency(exchange, backend, "kept");
     idempotency.skipBody();
     Sliced first =
-        kept.find(id, cluster.get())
+        kept.find(id, cluster.get(), exchange.caller())
             .orElseThrow(
                 () -> new Refusal(Reason.OVERTAKEN, "this batch is not kept here; send it whole"));
     var again =
@@ -212,7 +213,7 @@ public final class Ingest {
   private Reply saveInTurn(Sliced batch, Idempotency idempotency, Exchange exchange) {
     Deadline deadline = exchange.deadline();
     try (SendWindow.Permit permit = awaitReplicas(batch, exchange, deadline)) {
-      Reply reply = save(batch, permit, idempotency, deadline);
+      Reply reply = save(batch, permit, exchange.caller(), idempotency, deadline);
       long held = permit.held().toMillis();
       return held > 0 ? reply.with(Headers.HELD, Long.toString(held)) : reply;
     }
@@ -238,7 +239,11 @@ public final class Ingest {
   }
 
   private Reply save(
-      Sliced batch, SendWindow.Permit permit, Idempotency idempotency, Deadline deadline) {
+      Sliced batch,
+      SendWindow.Permit permit,
+      Caller sender,
+      Idempotency idempotency,
+      Deadline deadline) {
     try {
       Supplier<Reply> attempt = () -> saveDated(batch, permit, idempotency, deadline);
       return removals.admitBatch(
@@ -255,7 +260,9 @@ public final class Ingest {
         pending.forget(stage.load());
       }
       return refusal.reason() == Reason.OVERTAKEN
-          ? Problem.of(refusal).toReply().with(Headers.KEPT, kept.keep(batch, cluster.get()))
+          ? Problem.of(refusal)
+              .toReply()
+              .with(Headers.KEPT, kept.keep(batch, cluster.get(), sender))
           : replay(idempotency.settle(refusal), batch.rows(), batch.day(), idempotency);
     }
   }

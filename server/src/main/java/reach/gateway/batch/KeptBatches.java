@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
+import reach.gateway.http.Caller;
 import reach.log.BlockParts;
 import reach.manifest.ChangeRequest;
 
@@ -31,7 +33,16 @@ final class KeptBatches {
       List<String> prefixes) {}
 
   /// @param cluster whose numbers for segments it has
-  private record Kept(Sliced batch, String cluster, Deadline expiry) {
+  /// @param sender as it was when the batch was read
+  private record Kept(Sliced batch, String cluster, Caller sender, Deadline expiry) {
+    /// Its rows were checked against the sender's prefixes, and its key was signed then. Another
+    /// sender's key would not fit, unless neither has prefixes.
+    boolean holdsFor(Caller now) {
+      return !Objects.equals(now.bearer(), sender.bearer())
+          || (now.scope().prefixes().equals(sender.scope().prefixes())
+              && now.owner().signer().equals(sender.owner().signer()));
+    }
+
     long bytes() {
       return OVERHEAD_BYTES + batch.parts.bytes();
     }
@@ -41,19 +52,19 @@ final class KeptBatches {
   private long bytes;
 
   /// Returns an ID that cannot be guessed.
-  synchronized String keep(Sliced batch, String cluster) {
+  synchronized String keep(Sliced batch, String cluster, Caller sender) {
     String id = UUID.randomUUID().toString();
-    var entry = new Kept(batch, cluster, Deadline.after(KEPT_FOR));
+    var entry = new Kept(batch, cluster, sender, Deadline.after(KEPT_FOR));
     kept.put(id, entry);
     bytes += entry.bytes();
     trim();
     return id;
   }
 
-  synchronized Optional<Sliced> find(String id, String cluster) {
+  synchronized Optional<Sliced> find(String id, String cluster, Caller sender) {
     trim();
     return Optional.ofNullable(kept.get(id))
-        .filter(entry -> entry.cluster.equals(cluster))
+        .filter(entry -> entry.cluster.equals(cluster) && entry.holdsFor(sender))
         .map(Kept::batch);
   }
 

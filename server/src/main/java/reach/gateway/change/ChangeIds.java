@@ -5,7 +5,6 @@ import java.util.regex.Pattern;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.cluster.Secrets;
 import reach.gateway.http.Caller;
 import reach.gateway.http.ClusterName;
 import reach.gateway.http.Exchange;
@@ -30,14 +29,12 @@ public record ChangeIds(String kind, Reason lost, ClusterName cluster) {
     return kind + "-" + cluster.get() + "-" + snapshot;
   }
 
-  /// The snapshot of a change whose ID was [signed][Caller#signed] for its maker. A team may name
-  /// only its own.
+  /// The snapshot of a change whose ID was [signed][reach.gateway.http.Signer] for its maker. A
+  /// team may name only its own.
   public long ownSnapshotOf(String signedId, Exchange exchange) {
     String id = signedId.split("\\.", 2)[0];
     Caller caller = exchange.caller();
-    if (FORM.matcher(id).matches()
-        && !caller.scope().isAll()
-        && !Secrets.match(signedId, caller.signed(id))) {
+    if (FORM.matcher(id).matches() && caller.isTeam() && !caller.owner().hasSigned(id, signedId)) {
       throw new Refusal(Reason.FORBIDDEN, "this token did not begin that " + kind);
     }
     return snapshotOf(id, exchange.deadline());

@@ -32,10 +32,12 @@ import reach.gateway.http.Exchange;
 import reach.gateway.http.JsonBody;
 import reach.gateway.http.Limits;
 import reach.gateway.http.Reply;
+import reach.gateway.http.Signer;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeSummary;
+import reach.manifest.Command;
 import reach.manifest.IdempotencyKey;
 import reach.manifest.Outcome;
 import reach.manifest.client.Administration;
@@ -52,9 +54,10 @@ public final class Idempotency {
   private final Exchange exchange;
   private final Backend backend;
   private final TurnTaking turnTaking;
-  private final @Nullable String name;
+  private final @Nullable String text;
   private final @Nullable Fence fence;
   private final HashStream64 digest = Hashing.xxh3_64().hashStream();
+  private @Nullable Signer signer;
   private @Nullable IdempotencyKey repeated;
   private @Nullable ChangeSummary summary;
   private final long unique = ThreadLocalRandom.current().nextLong();
@@ -70,7 +73,7 @@ public final class Idempotency {
     require(
         given.size() <= 1 && given.stream().allMatch(KEY.asMatchPredicate()),
         Headers.IDEMPOTENCY_KEY + " must be given once, with 1 to 255 printable ASCII characters");
-    name = given.isEmpty() ? null : exchange.caller().signed(given.getFirst());
+    text = given.isEmpty() ? null : given.getFirst();
     List<String> fences = Collections.list(context.req().getHeaders(Headers.FENCE));
     fence = fences.isEmpty() ? null : Fence.parse(String.join(", ", fences));
     require(fence == null || hasKey(), Headers.FENCE + " needs an " + Headers.IDEMPOTENCY_KEY);
@@ -86,21 +89,21 @@ public final class Idempotency {
   }
 
   public boolean hasKey() {
-    return name != null;
+    return text != null;
   }
 
   boolean wasOvertaken() {
     return fence != null && fence.overtaken() > 0;
   }
 
-  /// The key, or else one that no other request has.
+  /// The key as it was sent, or else one that no other request has.
   public String keyOrUnique() {
-    return name != null ? name : UUID.randomUUID().toString();
+    return text != null ? text : UUID.randomUUID().toString();
   }
 
   /// The same inflated body, which joins the digest as it is read.
   public InputStream digesting(InputStream body) {
-    if (name == null) {
+    if (text == null) {
       return body;
     }
     return new BulkInput() {
@@ -236,10 +239,32 @@ public final class Idempotency {
     return key == null ? figure : backend.manifest().note(key, figure, exchange.deadline());
   }
 
+  /// An ID of what this request has made, as its sender's own. All copies get the same.
+  public String signed(String id) {
+    return signer().sign(id);
+  }
+
   private @Nullable IdempotencyKey key() {
-    if (name == null || repeated != null) {
-      return repeated;
+    return text == null || repeated != null ? repeated : keyOf(signer().sign(text));
+  }
+
+  /// That under which an earlier copy is remembered, or else the sender's present one. No key is
+  /// added under a former one after the upgrade, so all copies find the same.
+  private Signer signer() {
+    if (signer == null) {
+      List<Signer> signers =
+          exchange.caller().owner().signersOfKeysAt(backend.manifest().progress().timeMillis());
+      int known = 0;
+      if (text != null && signers.size() > 1) {
+        var find = new Command.FindKey(signers.stream().map(by -> keyOf(by.sign(text))).toList());
+        known = (int) backend.manifest().submit(find, exchange.deadline()).number();
+      }
+      signer = signers.get(Math.max(0, known - 1));
     }
+    return signer;
+  }
+
+  private IdempotencyKey keyOf(String name) {
     HashValue128 hash = Hashing.xxh3_128().hashBytesTo128Bits(name.getBytes(UTF_8));
     return new IdempotencyKey(
         hash.getMostSignificantBits(), hash.getLeastSignificantBits(), digest.getAsLong());

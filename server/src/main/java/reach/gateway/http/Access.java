@@ -190,6 +190,24 @@ public record Access(
     }
   }
 
+  /// A subject whose grants changed under its request may have others that cover it. Only a new
+  /// reading can tell, so its client must not take the refusal as final. Never blocks.
+  Refusal retryableIfStillAdmitted(
+      Refusal refusal, @Nullable String authorization, String route, Right right) {
+    String secret = Bearer.tokenIn(authorization);
+    if (refusal.reason() != Reason.UNAUTHENTICATED || !Bearer.looksLikeJwt(secret)) {
+      return refusal;
+    }
+    try {
+      var _ = admitted(Caller.of(subjects.identify(secret), right), route);
+    } catch (Refusal _) {
+      return refusal;
+    }
+    return new Refusal(
+        Reason.UNAVAILABLE,
+        "the JWT's grants changed, or it expired, during the request; send it again");
+  }
+
   /// What a request's sender takes its turns as: the token as it was sent, or a JWT's subject, who
   /// could have any number of them. Never blocks.
   public String senderOf(@Nullable String authorization) {

@@ -75,6 +75,7 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   private volatile boolean answered;
   private Consumer<Supplier<Deadline>> tokenCheck = _ -> {};
   private Runnable knownTokenCheck = () -> {};
+  private UnaryOperator<Refusal> rewording = refusal -> refusal;
   private volatile @Nullable Caller caller;
   private String tokenName = "";
 
@@ -133,6 +134,7 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
     // A later check may outlast the answer, after which Jetty has recycled the request.
     tokenCheck = deadline -> access.checkAgain(caller(), header, route, right, deadline);
     knownTokenCheck = () -> access.refuseIfKnownToHaveEnded(caller());
+    rewording = refusal -> access.retryableIfStillAdmitted(refusal, header, route, right);
   }
 
   public Caller caller() {
@@ -371,9 +373,8 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
 
   /// What to tell the client in place of a refusal that may have come of [#senderHasGone].
   Refusal causeOf(Refusal refusal) {
-    return refusal.reason().retryable()
-        ? Objects.requireNonNullElse(tokenRefusal, refusal)
-        : refusal;
+    return rewording.apply(
+        refusal.reason().retryable() ? Objects.requireNonNullElse(tokenRefusal, refusal) : refusal);
   }
 
   private synchronized boolean nobodyWaits() {

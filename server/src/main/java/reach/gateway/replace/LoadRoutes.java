@@ -70,7 +70,7 @@ public record LoadRoutes(
     return Idempotency.reply(
         saved,
         new OpenLoad(
-            exchange.caller().signed(ids.idOf(saved.snapshot())),
+            idempotency.signed(ids.idOf(saved.snapshot())),
             saved.snapshot(),
             idempotency.agreed(ChangeSize.maxPairs(backend.largestGroups()))));
   }
@@ -91,15 +91,20 @@ public record LoadRoutes(
     return backend.manifest().judge(commit, deadline);
   }
 
-  /// A token without prefixes may add any row to a team's load.
+  /// A token without prefixes may add any row to a team's load, and a subject may have lost a
+  /// prefix since it opened one.
   private LoadContents contentsIn(Outcome judged, Scope scope, Deadline deadline) {
     LoadContents contents = requireNonNull(judged.load());
+    String prefix = contents.prefix();
+    if (prefix != null && !scope.covers(prefix)) {
+      throw new Refusal(Reason.FORBIDDEN, "the load's prefix " + scope.objectionTo(prefix));
+    }
     if (!scope.isAll()) {
       var own = ChosenSegments.find(new Selection(scope.prefixes(), List.of()), backend, deadline);
       if (!own.numbers().contains(contents.readSegments())) {
         throw new Refusal(
             Reason.FORBIDDEN,
-            "another token has given the load a segment outside this one's prefixes (%s); abandon it, and send it again"
+            "the load has a segment outside this token's prefixes (%s), from another token or an earlier grant; abandon it, and send it again"
                 .formatted(scope));
       }
     }

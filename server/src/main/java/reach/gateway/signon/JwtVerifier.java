@@ -144,9 +144,11 @@ public final class JwtVerifier {
     return new Identity(
         id,
         name,
+        groups,
         setting.grants().stream().filter(grant -> groups.contains(grant.group())).toList(),
         Secrets.derive(setting.salt(), id),
-        endMillis);
+        endMillis,
+        setting.former());
   }
 
   private static boolean hasCome(@Nullable Date time) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -194,11 +195,15 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
     }
   }
 
-  /// The token that another copy of this request made with a secret.
-  public Token recallToken(String secret) {
-    String digest = Token.digest(secret);
+  public record Made(Token token, String secret) {}
+
+  /// The token that another copy of this request made with one of these secrets.
+  public Made recallToken(List<String> secrets) {
+    Map<String, String> byDigest =
+        secrets.stream().collect(Collectors.toMap(Token::digest, secret -> secret));
     return manifest.layout().view().tokens().stream()
-        .filter(token -> token.sha256().equals(digest) && !token.hasExpired())
+        .filter(token -> byDigest.containsKey(token.sha256()) && !token.hasExpired())
+        .map(token -> new Made(token, Objects.requireNonNull(byDigest.get(token.sha256()))))
         .findAny()
         .orElseThrow(
             () ->

@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.Fence;
 import reach.base.Reason;
@@ -38,7 +41,7 @@ import reach.wire.WireWriter;
 ///
 /// From format level 8, each team's token has a [Lane] of its own. Changes of tokens that have no
 /// segment in common neither bar nor wait for each other. The same holds for each grant with
-/// prefixes, but a change that relies on several grants is in the common lane.
+/// prefixes, and from level 10 for each set of them that a change relies on.
 ///
 /// The mark leaps when the cluster is founded, restored or loses changes, and bars all before.
 ///
@@ -51,6 +54,12 @@ final class FenceTable {
 
   /// The lane of all senders but teams. It sorts first.
   private static final String COMMON = "";
+
+  /// Joins the IDs of several grants into their lane's name.
+  private static final String AND = "+";
+
+  /// Each change is compared with every lane, so further sets of grants use the common one.
+  private static final int MOST_LANES = 2_000;
 
   private static final Verdict OVERTAKEN =
       Verdict.refuse(
@@ -81,13 +90,15 @@ final class FenceTable {
   private long mark;
   private long leapedTo;
 
-  /// By [ChangeRequest#bearer] or a grant's ID, or [#COMMON].
+  /// By [ChangeRequest#bearer] or by grants' IDs, or [#COMMON].
   private final TreeMap<String, Lane> lanes = new TreeMap<>();
 
   /// By open load. Copies share it, so it is replaced and never changed.
   private SortedMap<Long, LoadMarks> loads = new TreeMap<>();
 
-  private Map<String, Scope> teams = Map.of();
+  /// By lane. Those of several grants are added as they are needed, and copies share them.
+  private Map<String, Scope> teams = new HashMap<>();
+
   private boolean isRaised;
 
   long mark() {
@@ -234,20 +245,39 @@ final class FenceTable {
 
   /// Whether the request's token and a lane's may change the same segment.
   private boolean meets(ChangeRequest request, String lane) {
-    return !scopeOf(request).narrow(teams.getOrDefault(lane, Scope.ALL).prefixes()).isEmpty();
+    return !scopeOf(request).narrow(scopeOf(lane).prefixes()).isEmpty();
   }
 
   Scope scopeOf(ChangeRequest request) {
-    return teams.getOrDefault(laneOf(request), Scope.ALL);
+    return scopeOf(laneOf(request));
+  }
+
+  /// [Scope#ALL] unless the lane's token, or each of its grants, has prefixes and is in force.
+  private Scope scopeOf(String lane) {
+    if (lane.contains(AND) && !teams.containsKey(lane)) {
+      List<String> prefixes =
+          Stream.of(lane.split(Pattern.quote(AND)))
+              .flatMap(grant -> scopeOf(grant).prefixes().stream())
+              .toList();
+      teams.put(lane, new Scope(prefixes));
+    }
+    return teams.getOrDefault(lane, Scope.ALL);
   }
 
   private String laneOf(ChangeRequest request) {
     Subject subject = request.subject();
     String name =
-        subject != null && subject.grants().size() == 1
-            ? subject.grants().getFirst()
+        subject != null && (subject.grants().size() == 1 || subject.ownsKeys() != null)
+            ? String.join(AND, new TreeSet<>(subject.grants()))
             : request.bearer();
-    return name != null && teams.containsKey(name) ? name : COMMON;
+    if (name == null || scopeOf(name).isAll()) {
+      return COMMON;
+    }
+    return name.contains(AND)
+            && lanes.tailMap(COMMON, false).size() >= MOST_LANES
+            && !lanes.containsKey(name)
+        ? COMMON
+        : name;
   }
 
   private Lane lane(String name) {
@@ -338,7 +368,7 @@ final class FenceTable {
     }
     teams = scopes;
     for (String name : List.copyOf(lanes.tailMap(COMMON, false).keySet())) {
-      if (!teams.containsKey(name)) {
+      if (scopeOf(name).isAll()) {
         lanes.put(COMMON, lane(COMMON).withBarriersOf(lane(name)));
         lanes.remove(name);
       }

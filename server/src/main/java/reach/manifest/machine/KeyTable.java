@@ -128,6 +128,11 @@ public final class KeyTable {
             "this Idempotency-Key was used for a request with another path, query or body");
   }
 
+  /// Whether a request has taken effect under the key, or this one has been refused under it.
+  boolean remembers(IdempotencyKey key) {
+    return find(key) != null || find(refusalOf(key)) != null;
+  }
+
   private @Nullable Entry find(IdempotencyKey key) {
     return tableOf(key.high()).get(new Entry(key.high(), key.low(), 0, 0, 0, 0, 0));
   }

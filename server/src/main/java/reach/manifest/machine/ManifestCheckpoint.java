@@ -15,6 +15,7 @@ import reach.manifest.BackupPlaces;
 import reach.manifest.Command;
 import reach.manifest.Expiry;
 import reach.manifest.History;
+import reach.manifest.SignOn;
 import reach.manifest.View;
 import reach.wire.Checksum;
 import reach.wire.FormatLevel;
@@ -65,7 +66,8 @@ record ManifestCheckpoint(
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable SortedMap<Long, String> loadPrefixes,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer pinSeconds,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long tokensEndedMillis,
-      @JsonInclude(JsonInclude.Include.NON_NULL) FenceTable.@Nullable Stored lanes) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) FenceTable.@Nullable Stored lanes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SignOn endedSignOn) {}
 
   /// Returns what encodes the log and the tables as they are now, whatever changes meanwhile.
   Supplier<byte[]> capture() {

@@ -3,6 +3,7 @@ package reach.manifest.machine;
 import static reach.base.Checks.broken;
 import static reach.base.Checks.invariant;
 import static reach.base.Checks.require;
+import static reach.manifest.machine.Release.V0_10;
 import static reach.manifest.machine.Release.V0_6;
 import static reach.manifest.machine.Release.V0_7;
 import static reach.manifest.machine.Release.V0_8;
@@ -58,6 +59,7 @@ import reach.manifest.Progress;
 import reach.manifest.Regrouping;
 import reach.manifest.Restore;
 import reach.manifest.SignOn;
+import reach.manifest.SignOn.Former;
 import reach.manifest.Skip;
 import reach.manifest.Slot;
 import reach.manifest.Spool;
@@ -182,6 +184,9 @@ public final class ManifestMachine implements StateMachine {
 
   /// That of the latest [Command.EndTokens].
   private @Nullable Long tokensEndedMillis;
+
+  /// The last setting while sign-on is off, from level 10 on.
+  private @Nullable SignOn endedSignOn;
 
   /// The blocks that changed only settings, while the cluster had nothing else.
   private long settingsAlone;
@@ -475,6 +480,10 @@ public final class ManifestMachine implements StateMachine {
         Verdict earlier = requests.refuse(key, reason, log.snapshot(), timeline.timeMillis());
         return new Result(0, List.of(earlier), null);
       }
+      case Command.FindKey(var candidates) -> {
+        return Result.of(
+            1 + candidates.stream().map(requests.keys()::remembers).toList().indexOf(true));
+      }
       case Command.BarSettings() -> requests.barSettings();
       case Command.NoteFigure(IdempotencyKey key, long figure) -> {
         return Result.of(requests.keys().note(key, figure));
@@ -652,8 +661,7 @@ public final class ManifestMachine implements StateMachine {
         }
         change(ViewChanges.revokeToken(layout.view(), token));
       }
-      case Command.SetSignOn(long decidedOn, var signOn) ->
-          change(ViewChanges.setSignOn(layout.view(), decidedOn, signOn));
+      case Command.SetSignOn(long decidedOn, var signOn) -> setSignOn(decidedOn, signOn);
       case Command.NoteIssuer noted -> change(ViewChanges.noteIssuer(layout.view(), noted));
       case Command.NoteBackup(long snapshot) -> {
         if (since(V0_8) && backedUp instanceof TreeSet<Long>) {
@@ -737,6 +745,18 @@ public final class ManifestMachine implements StateMachine {
       levels.compute(node, (_, _) -> boot.level());
     }
     return boots.getOrDefault(node, 0L);
+  }
+
+  /// From level 10 on, a subject's keys and loads outlast every change of the setting.
+  private void setSignOn(long decidedOn, @Nullable SignOn wanted) {
+    SignOn latest = layout.view().signOn() == null ? endedSignOn : layout.view().signOn();
+    SignOn next = wanted;
+    if (since(V0_10) && wanted != null) {
+      SignOn first = Objects.requireNonNullElse(latest, wanted);
+      next = wanted.owning(first.salt(), Objects.requireNonNullElse(first.former(), Former.NONE));
+    }
+    change(ViewChanges.setSignOn(layout.view(), decidedOn, next));
+    endedSignOn = since(V0_10) && next == null ? latest : null;
   }
 
   /// A truncation or a move that was decided for other sets must not take effect.
@@ -923,6 +943,11 @@ public final class ManifestMachine implements StateMachine {
       }
       thirdLevelAfter = last;
       raised = raised.barringEarlierBlocks();
+    }
+    SignOn signOn = raised.signOn();
+    if (level >= FormatLevel.FOURTH && signOn != null && signOn.former() == null) {
+      var former = new Former(signOn.grants(), timeline.timeMillis() + KeyTable.USUAL_MILLIS);
+      raised = raised.withSignOn(signOn.owning(signOn.salt(), former));
     }
     change(raised);
   }
@@ -1162,7 +1187,8 @@ public final class ManifestMachine implements StateMachine {
             requests.loads().prefixes(),
             pinSeconds,
             tokensEndedMillis,
-            requests.fences().stored());
+            requests.fences().stored(),
+            endedSignOn);
     return new ManifestCheckpoint(fields, log, requests, changes).capture();
   }
 
@@ -1181,6 +1207,7 @@ public final class ManifestMachine implements StateMachine {
     timeline = saved.fields().timeline();
     pinSeconds = saved.fields().pinSeconds();
     tokensEndedMillis = saved.fields().tokensEndedMillis();
+    endedSignOn = saved.fields().endedSignOn();
     requests
         .loads()
         .restorePrefixes(Objects.requireNonNullElse(saved.fields().loadPrefixes(), Map.of()));

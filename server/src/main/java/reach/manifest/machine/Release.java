@@ -14,7 +14,8 @@ enum Release {
   V0_6,
   V0_7,
   V0_8,
-  V0_9;
+  V0_9,
+  V0_10;
 
   /// As far as the command shows it.
   static Release sending(Envelope envelope) {
@@ -31,6 +32,7 @@ enum Release {
       case V0_5, V0_6, V0_7 -> sender.compareTo(this) >= 0;
       case V0_8 -> level >= FormatLevel.SECOND;
       case V0_9 -> level >= FormatLevel.THIRD;
+      case V0_10 -> level >= FormatLevel.FOURTH;
     };
   }
 }
