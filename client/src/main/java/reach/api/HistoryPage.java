@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 /// @param next gives the next older page as [HistoryRequest#after], or is null on the last
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record HistoryPage(List<Entry> entries, @Nullable String next) {
-  /// One change, or all of one token's plain batches of a minute.
+  /// One change, or one client's plain batches of a minute.
   ///
-  /// @param time of its commit, by the clock of the catalog's leader; for batches, of the last
+  /// @param time of its commit, by the middle one of the voters' clocks; for batches, of the last
   /// @param token a name; `(founding)` for the founding token, and `(cluster)` for what the cluster
   ///   did by itself
   /// @param action `batches`, `replace`, `delete`, `revert`, `erase`, `expire`, `details`,
@@ -21,6 +21,7 @@ public record HistoryPage(List<Entry> entries, @Nullable String next) {
   /// @param prefixes a few, one of which begins the ID of every segment that it touched
   /// @param pairs the rows of batches, or the pairs that were loaded, reverted to or deleted
   /// @param detail a few words for people
+  /// @param before the last snapshot that holds none of it, if a revert can undo it
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Entry(
       Instant time,
@@ -31,5 +32,6 @@ public record HistoryPage(List<Entry> entries, @Nullable String next) {
       @Nullable Long segments,
       @Nullable Long pairs,
       @Nullable Long batches,
-      @Nullable String detail) {}
+      @Nullable String detail,
+      @Nullable Long before) {}
 }

@@ -1,11 +1,10 @@
 package reach.cli;
 
-import static java.util.Objects.requireNonNullElse;
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -21,6 +20,7 @@ import reach.client.ReachClient;
     name = "history",
     description = {
       "Lists the changes that took effect, the newest first.",
+      "A revert to a change's `before` undoes it. One to its snapshot or its time keeps it.",
       "An operator's token sees all, and any other its own."
     },
     sortOptions = false,
@@ -76,37 +76,20 @@ public final class HistoryCommand implements Callable<Integer> {
       return;
     }
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("time", "snapshot", "token", "action", "what"));
+    rows.add(List.of("time", "before", "snapshot", "token", "action", "what"));
     for (HistoryPage.Entry entry : page.entries()) {
       rows.add(
           List.of(
-              entry.time().truncatedTo(ChronoUnit.SECONDS).toString(),
+              HistoryText.time(entry),
+              Objects.toString(entry.before(), "-"),
               Long.toString(entry.snapshot()),
               Words.visible(entry.token()),
               entry.action(),
-              Words.visible(what(entry))));
+              HistoryText.what(entry)));
     }
     Columns.ofText(rows).forEach(Terminal::result);
     if (page.next() != null) {
       Terminal.note("there are older changes; add --after " + page.next());
     }
-  }
-
-  private static String what(HistoryPage.Entry entry) {
-    List<String> parts = new ArrayList<>();
-    if (entry.segments() != null) {
-      parts.add(AnswerText.count(entry.segments(), "segment"));
-    }
-    if (entry.pairs() != null) {
-      parts.add(AnswerText.count(entry.pairs(), entry.batches() == null ? "pair" : "row"));
-    }
-    List<String> prefixes = requireNonNullElse(entry.prefixes(), List.of(""));
-    if (!prefixes.contains("")) {
-      parts.add("under " + String.join(" ", prefixes));
-    }
-    if (entry.detail() != null) {
-      parts.add(entry.detail());
-    }
-    return String.join(", ", parts);
   }
 }

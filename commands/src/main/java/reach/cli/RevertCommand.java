@@ -70,7 +70,7 @@ public final class RevertCommand implements Callable<Integer> {
         var before = new SnapshotBefore(client::snapshot)) {
       Selection all = segments.selection(client, prefixes, reading, "revert");
       to = chosen.number(client);
-
+      List<String> stop = RevertStop.notes(client, to, all);
       try {
         revert(client, all);
       } catch (Refusal refusal) {
@@ -84,6 +84,7 @@ public final class RevertCommand implements Callable<Integer> {
       Terminal.result(
           "Reverted to %d%s.%s %s Snapshot %d holds the result."
               .formatted(to, counts(), split, before.tell(), made.getLast().snapshot()));
+      stop.forEach(Terminal::note);
     }
     return 0;
   }

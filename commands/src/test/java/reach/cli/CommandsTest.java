@@ -464,8 +464,16 @@ class CommandsTest {
   @Test
   void revertSplitsWhatIsTooMuchAmongTheSegmentsOfThenAndOfNow() throws IOException {
     List<String> reverted = new CopyOnWriteArrayList<>();
+    String history =
+        """
+        {"entries": [
+          {"time": "2027-01-31T23:00:01Z", "token": "t", "action": "delete", "snapshot": 1, "prefixes": ["c/"]},
+          {"time": "2027-01-31T23:00:00Z", "token": "t", "action": "batches", "before": 0, "snapshot": 2, "prefixes": ["a/"]}]}""";
     Function<FakeGateway.Request, FakeGateway.Reply> gateway =
         request -> {
+          if (request.uri().startsWith("/v1/history")) {
+            return new FakeGateway.Reply(200, history);
+          }
           if (request.uri().startsWith("/v1/segments")) {
             return deletingTwoAtMost(
                 Set.of("a/both", request.uri().contains("snapshot=1") ? "a/then" : "a/now"),
@@ -483,6 +491,9 @@ class CommandsTest {
 
     assertThat(reverted).containsExactly("a/both", "a/now", "a/then", "b");
     assertThat(run.out()).contains("added 10 pairs and removed 2", "into 2", "before was 2");
+    assertThat(run.err())
+        .contains("in the middle of the batches by t at 2027-01-31T23:00:00.000Z", "revert to 0")
+        .doesNotContain("delete");
     assertThat(run(new RevertCommand(), 410, "{\"detail\":\"gone\"}", "--to", "1", "b").err())
         .isEqualTo("reach: gone\n");
   }

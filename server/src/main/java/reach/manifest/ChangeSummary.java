@@ -20,4 +20,9 @@ public record ChangeSummary(
   public ChangeSummary(String action, @Nullable String detail) {
     this(action, null, null, null, detail);
   }
+
+  /// Whether a revert to the snapshot before it undoes it.
+  public boolean canBeReverted() {
+    return List.of(BATCHES, REPLACE, "delete", "revert").contains(action);
+  }
 }

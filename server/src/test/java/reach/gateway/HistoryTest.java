@@ -14,6 +14,7 @@ import reach.base.Json;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.runtime.Versioned;
+import reach.wire.FormatLevel;
 
 class HistoryTest extends WithStores {
   private static final Instant NOON = Instant.parse("2026-03-01T12:00:00Z");
@@ -119,6 +120,34 @@ class HistoryTest extends WithStores {
   }
 
   @Test
+  void aRuleOrPinPeriodThatChangesNothingHasNoEntry() {
+    beginAtTheNewestLevel();
+    for (int copy = 0; copy < 2; copy++) {
+      change("/v1/expiry", "{'prefix': 'a/', 'days': 30}");
+      change("/v1/pin-period", "{'pin_seconds': 7200}");
+    }
+    change("/v1/expiry", "{'prefix': 'typo/', 'days': 0}");
+
+    assertThat(history("", TestGateway.TOKEN))
+        .extracting("detail")
+        .startsWith("pin period in seconds: 7200", "expiry in days: 30", "format level 10");
+  }
+
+  @Test
+  void aChangeToPairsNamesTheSnapshotBeforeIt() {
+    beginAtTheNewestLevel();
+    long empty = snapshot();
+    add("a/1,x\n");
+    add("a/1,y\n");
+    long full = snapshot();
+    change("/v1/deletions", "{'prefixes': ['a/']}");
+
+    assertThat(history("?prefix=a/", TestGateway.TOKEN))
+        .extracting("before")
+        .containsExactly(full, empty);
+  }
+
+  @Test
   void badRequestsAreRefusedByName() {
     assertThat(problem(server.get("/v1/history"), 409)).contains("reach upgrade");
     begin();
@@ -142,6 +171,13 @@ class HistoryTest extends WithStores {
   private void begin() {
     upgrade();
     stamp(NOON);
+    json(server.get("/v1/snapshot"), 200);
+  }
+
+  private void beginAtTheNewestLevel() {
+    begin();
+    server.machine.apply(
+        Versioned.write(new Envelope(0, new Command.RaiseLevel(FormatLevel.FOURTH))));
     json(server.get("/v1/snapshot"), 200);
   }
 

@@ -30,6 +30,10 @@ final class ExpiryModel {
     sweep();
   }
 
+  boolean hasRule(String prefix, int lifetime) {
+    return rules.getOrDefault(prefix, 0) == lifetime;
+  }
+
   void setRule(String prefix, int lifetime) {
     days.replaceAll((pair, day) -> lifetimeOf(pair) == 0 ? today : day);
     rules.compute(prefix, (_, _) -> lifetime == 0 ? null : lifetime);

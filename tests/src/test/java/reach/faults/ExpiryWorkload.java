@@ -42,7 +42,7 @@ final class ExpiryWorkload {
   private final Random random;
   private final ExpiryModel model = new ExpiryModel(LocalDate.now(ZoneOffset.UTC).plusYears(1));
   private final List<String> faults = new ArrayList<>();
-  private final List<Event> committed = new ArrayList<>();
+  private final List<Event.Committed> committed = new ArrayList<>();
   private List<Count> pins = List.of();
   private String wrongClock;
   private int days;
@@ -104,6 +104,9 @@ final class ExpiryWorkload {
 
   private void setRule(String prefix, int lifetime) throws InterruptedException {
     send("/v1/expiry", Http.JSON.writeValueAsString(Map.of("prefix", prefix, "days", lifetime)));
+    if (model.hasRule(prefix, lifetime)) {
+      committed.add(HistoryAudit.asRepeatedRule(committed.removeLast()));
+    }
     model.setRule(prefix, lifetime);
     awaitSweeps();
   }

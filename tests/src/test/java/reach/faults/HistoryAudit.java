@@ -27,6 +27,7 @@ final class HistoryAudit {
   private static final Set<String> OF_DATA =
       Set.of("replace", "delete", "revert", "erase", "details");
   private static final String RULE = "rule";
+  private static final String REPEATED_RULE = "repeated rule";
   private static final String FIRST_LEVEL = "format level 9";
 
   record Entry(
@@ -106,6 +107,11 @@ final class HistoryAudit {
         .map(name -> new Committed(name, answer.required("snapshot").asLong()));
   }
 
+  /// Such a rule changes nothing, so it must have no entry, as it had below format level 10.
+  static Committed asRepeatedRule(Committed rule) {
+    return new Committed(REPEATED_RULE, rule.snapshot());
+  }
+
   static void check(List<Event> events, Verdict verdict) {
     for (Event.Listed listed : Checker.only(Event.Listed.class, events)) {
       State before = listed.before();
@@ -143,6 +149,12 @@ final class HistoryAudit {
         unmatched.add(new Committed(RULE, entry.snapshot));
       }
     }
+    long upgrade =
+        entries.stream()
+            .filter(entry -> "format level 10".equals(entry.detail))
+            .mapToLong(Entry::snapshot)
+            .findFirst()
+            .orElse(0);
     Stream.of(
             new ChangeChecker(events).corrections(),
             Checker.only(Committed.class, events).stream(),
@@ -150,6 +162,12 @@ final class HistoryAudit {
                 .map(edition -> new Committed("details", edition.snapshot())))
         .flatMap(each -> each)
         .filter(change -> change.snapshot() > since)
+        .filter(change -> !change.action().equals(REPEATED_RULE) || change.snapshot() <= upgrade)
+        .map(
+            change ->
+                change.action().equals(REPEATED_RULE)
+                    ? new Committed(RULE, change.snapshot())
+                    : change)
         .forEach(
             change -> {
               if (!unmatched.remove(change)) {

@@ -27,14 +27,20 @@ import reach.wire.WireWriter;
 /// The newest changes, with their times and senders. It is kept from format level 9 on, and stored
 /// as:
 ///
-///     the [SnapshotTimes]
+///     the [SampledTimes]
 ///     8, 8     the wall clock, and the time of the last backup
 ///     varint   how many entries follow, each as its number and its length-prefixed bytes
 ///     varint   how many writers follow, each as its name and its [Writer]
+///     from level 10 on, the rest of the [SnapshotTimes]
+///     varint   from level 10 on, how many [#commands] follow, each in three times 8 bytes
 final class ChangeHistory {
   static final int MOST_ENTRIES = 100_000;
 
   private static final int MOST_WRITERS = 2 * ViewChanges.MAX_TOKENS;
+
+  /// So that a token whose every batch has a client of its own does not push out the history.
+  static final int MOST_COMMANDS_IN_A_MINUTE = 16;
+
   private static final long MINUTE_MILLIS = 60_000;
   private static final Set<String> WRITES =
       Set.of(ChangeSummary.BATCHES, ChangeSummary.REPLACE, ChangeSummary.DETAILS);
@@ -68,8 +74,22 @@ final class ChangeHistory {
   /// @param batchEntry the number of its newest entry of batches, or 0
   private record Writer(long lastMillis, long batchEntry) {}
 
+  /// What is kept of a change to pairs from format level 10 on.
+  ///
+  /// @param before the newest snapshot until its commit
+  /// @param client its fence's sender, which tells one command or program from the next
+  record Origin(long before, @Nullable Long client) {}
+
+  private record Client(long sender, long number) {}
+
+  /// @param before as in [Origin], of its first batch. Without it the bytes end sooner.
   private record Entry(
-      long wallMillis, Sender sender, long snapshot, long batches, ChangeSummary summary) {
+      long wallMillis,
+      Sender sender,
+      @Nullable Long before,
+      long snapshot,
+      long batches,
+      ChangeSummary summary) {
     byte[] toBytes() {
       var out = new WireWriter(64);
       out.writeLong(wallMillis);
@@ -84,6 +104,9 @@ final class ChangeHistory {
       out.writeVarint(requireNonNullElse(summary.segments(), -1L) + 1);
       out.writeVarint(requireNonNullElse(summary.pairs(), -1L) + 1);
       out.writeText(requireNonNullElse(summary.detail(), ""));
+      if (before != null) {
+        out.writeVarint(snapshot - before);
+      }
       return out.toBytes();
     }
 
@@ -109,7 +132,8 @@ final class ChangeHistory {
               segments < 0 ? null : segments,
               pairs < 0 ? null : pairs,
               detail.isEmpty() ? null : detail);
-      return new Entry(wallMillis, sender, snapshot, batches, summary);
+      Long before = in.hasMore() ? snapshot - in.readVarint() : null;
+      return new Entry(wallMillis, sender, before, snapshot, batches, summary);
     }
 
     /// Reads only the start of the bytes, since the catalog waits while a page is sought.
@@ -128,7 +152,8 @@ final class ChangeHistory {
       long pairs =
           requireNonNullElse(earlier.summary.pairs(), 0L) + requireNonNullElse(summary.pairs(), 0L);
       var sum = new ChangeSummary(ChangeSummary.BATCHES, prefixes, null, pairs, null);
-      return new Entry(wallMillis, sender, snapshot, earlier.batches + batches, sum);
+      return new Entry(
+          wallMillis, sender, earlier.before, snapshot, earlier.batches + batches, sum);
     }
 
     boolean mayTouch(String prefix) {
@@ -148,7 +173,8 @@ final class ChangeHistory {
           summary.segments(),
           summary.pairs(),
           batches == 0 ? null : batches,
-          summary.detail());
+          summary.detail(),
+          before);
     }
   }
 
@@ -156,16 +182,21 @@ final class ChangeHistory {
   private final TreeMap<Long, byte[]> entries = new TreeMap<>();
 
   private final TreeMap<String, Writer> writers = new TreeMap<>();
+
+  /// The number of each client's entry of batches in the present minute.
+  private final TreeMap<Client, Long> commands =
+      new TreeMap<>(Comparator.comparingLong(Client::sender).thenComparingLong(Client::number));
+
   private final SnapshotTimes times;
   private long wallMillis;
   private long lastBackupMillis;
 
   ChangeHistory() {
-    this(new SnapshotTimes());
+    this(new SampledTimes());
   }
 
-  private ChangeHistory(SnapshotTimes times) {
-    this.times = times;
+  private ChangeHistory(SampledTimes sampled) {
+    times = new SnapshotTimes(sampled);
   }
 
   SnapshotTimes times() {
@@ -177,21 +208,28 @@ final class ChangeHistory {
   }
 
   /// Gives later changes this time. The first call also dates those that came with the upgrade.
-  void stamp(long now) {
+  void stamp(long now, boolean atFourthLevel) {
     if (wallMillis == 0) {
       entries.replaceAll(
           (_, bytes) -> {
             Entry old = Entry.of(bytes);
-            return new Entry(now, old.sender, old.snapshot, old.batches, old.summary).toBytes();
+            return new Entry(now, old.sender, old.before, old.snapshot, old.batches, old.summary)
+                .toBytes();
           });
       writers.replaceAll((_, writer) -> new Writer(now, writer.batchEntry));
+    }
+    if (atFourthLevel && now < wallMillis && wallMillis - now <= ClockSpells.JITTER_MILLIS) {
+      return;
+    }
+    if (now / MINUTE_MILLIS != wallMillis / MINUTE_MILLIS) {
+      commands.clear();
     }
     wallMillis = now;
   }
 
-  void noteNewest(long snapshot, long horizon) {
+  void noteNewest(long snapshot, long horizon, boolean atFourthLevel) {
     if (wallMillis > 0) {
-      times.add(wallMillis, snapshot, horizon);
+      times.add(new SnapshotTimes.Point(wallMillis, snapshot), horizon, atFourthLevel);
     }
   }
 
@@ -200,10 +238,17 @@ final class ChangeHistory {
   }
 
   void add(Sender sender, ChangeSummary summary, long snapshot) {
+    add(sender, summary, snapshot, null);
+  }
+
+  void add(Sender sender, ChangeSummary summary, long snapshot, @Nullable Origin origin) {
     long number = entries.isEmpty() ? 1 : entries.lastKey() + 1;
     boolean isBatch = summary.action().equals(ChangeSummary.BATCHES);
-    var entry = new Entry(wallMillis, sender, snapshot, isBatch ? 1 : 0, summary);
-    long open = writers.getOrDefault(sender.name, new Writer(0, 0)).batchEntry;
+    Long before = origin == null ? null : origin.before;
+    var entry = new Entry(wallMillis, sender, before, snapshot, isBatch ? 1 : 0, summary);
+    long shared = writers.getOrDefault(sender.name, new Writer(0, 0)).batchEntry;
+    Client client = isBatch && origin != null ? keptApart(sender, origin.client) : null;
+    long open = client == null ? shared : requireNonNullElse(commands.put(client, number), 0L);
     if (isBatch && entries.containsKey(open)) {
       Entry earlier = Entry.of(requireNonNull(entries.get(open)));
       if (earlier.sender.equals(sender)
@@ -217,11 +262,25 @@ final class ChangeHistory {
       entries.pollFirstEntry();
     }
     if (WRITES.contains(summary.action())) {
-      writers.put(sender.name, new Writer(wallMillis, isBatch ? number : open));
+      writers.put(sender.name, new Writer(wallMillis, isBatch && client == null ? number : shared));
       if (writers.size() > MOST_WRITERS) {
         forgetIdlestSubject();
       }
     }
+  }
+
+  /// Null if the batch is summed with all others of its token.
+  private @Nullable Client keptApart(Sender sender, @Nullable Long number) {
+    if (number == null) {
+      return null;
+    }
+    var client = new Client(sender.id, number);
+    var others =
+        commands.subMap(
+            new Client(sender.id, Long.MIN_VALUE), new Client(sender.id, Long.MAX_VALUE));
+    return commands.containsKey(client) || others.size() < MOST_COMMANDS_IN_A_MINUTE
+        ? client
+        : null;
   }
 
   /// Subjects are never revoked, so their number has no other limit.
@@ -291,8 +350,32 @@ final class ChangeHistory {
             });
   }
 
+  /// The same for what format level 10 adds.
+  Consumer<WireWriter> captureRest() {
+    Map<Client, Long> open = new TreeMap<>(commands);
+    return times
+        .captureRest()
+        .andThen(
+            out -> {
+              out.writeVarint(open.size());
+              open.forEach(
+                  (client, entry) -> {
+                    out.writeLong(client.sender);
+                    out.writeLong(client.number);
+                    out.writeLong(entry);
+                  });
+            });
+  }
+
+  void readRest(WireReader in) {
+    times.readRest(in);
+    for (int left = in.readCount(3 * Long.BYTES); left > 0; left--) {
+      commands.put(new Client(in.readLong(), in.readLong()), in.readLong());
+    }
+  }
+
   static ChangeHistory read(WireReader in) {
-    var history = new ChangeHistory(SnapshotTimes.read(in));
+    var history = new ChangeHistory(SampledTimes.read(in));
     history.wallMillis = in.readLong();
     history.lastBackupMillis = in.readLong();
     for (long left = in.readVarint(); left > 0; left--) {

@@ -32,9 +32,11 @@ import reach.wire.WireWriter;
 /// Version 1, which release 0.3.0 wrote, lacks the request tables. Version 2, of 0.4.0 and 0.5.0,
 /// lacks the fences, the digests' cases and the keys' endings. Version 3, of 0.6.0, lacks the settings of digests and the keys' figures.
 /// Version 4, of format level 7, takes 24 bytes for a figure. Version 5, of level 8, lacks the spools and the history.
+/// Version 6, of level 9, lacks the end of the history.
 record ManifestCheckpoint(
     Fields fields, BlockLog log, RequestTables requests, ChangeHistory changes) {
-  private static final int VERSION = 6;
+  private static final int VERSION = 7;
+  private static final int VERSION_WITH_SAMPLED_TIMES = 6;
   private static final int VERSION_WITHOUT_SPOOLS = 5;
   private static final int VERSION_WITH_NAMED_FIGURES = 4;
   private static final int VERSION_WITHOUT_FENCES = 2;
@@ -75,7 +77,10 @@ record ManifestCheckpoint(
     SpoolTable spools = log.spools().copy();
     Consumer<WireWriter> tables =
         log.capture().andThen(requests.capture(figuresIn(version, fields)));
-    Consumer<WireWriter> history = changes.capture();
+    Consumer<WireWriter> history =
+        version > VERSION_WITH_SAMPLED_TIMES
+            ? changes.capture().andThen(changes.captureRest())
+            : changes.capture();
     return () -> {
       var body = new WireWriter();
       body.writeBytes(Json.write(fields));
@@ -121,12 +126,16 @@ record ManifestCheckpoint(
       return new ManifestCheckpoint(fields, log, requests, new ChangeHistory());
     }
     log.readSpools(body);
-    return new ManifestCheckpoint(fields, log, requests, ChangeHistory.read(body));
+    ChangeHistory changes = ChangeHistory.read(body);
+    if (version > VERSION_WITH_SAMPLED_TIMES) {
+      changes.readRest(body);
+    }
+    return new ManifestCheckpoint(fields, log, requests, changes);
   }
 
   private static int versionAt(int level) {
     if (level >= FormatLevel.THIRD) {
-      return VERSION;
+      return level >= FormatLevel.FOURTH ? VERSION : VERSION_WITH_SAMPLED_TIMES;
     }
     return level >= FormatLevel.SECOND ? VERSION_WITHOUT_SPOOLS : VERSION_WITH_NAMED_FIGURES;
   }

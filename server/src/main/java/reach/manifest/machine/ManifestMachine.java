@@ -28,6 +28,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
+import reach.api.ExpiryRule;
+import reach.api.Fence;
 import reach.api.HistoryPage;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -318,7 +320,7 @@ public final class ManifestMachine implements StateMachine {
           "a command took the manifest back");
       checkInvariants();
       if (!(envelope.command() instanceof Command.Query)) {
-        changes.noteNewest(log.snapshot(), timeline.horizon());
+        changes.noteNewest(log.snapshot(), timeline.horizon(), since(V0_10));
       }
       committed.raise(log.snapshot());
       return outcome(null, "", result, envelope.viewVersion());
@@ -572,7 +574,7 @@ public final class ManifestMachine implements StateMachine {
         }
       }
       case Command.EndTokens(long through) -> tokensEndedMillis = through;
-      case Command.Stamp(long wallMillis) -> changes.stamp(wallMillis);
+      case Command.Stamp(long wallMillis) -> changes.stamp(wallMillis, since(V0_10));
       case Command.ReadHistory asked -> {
         return Result.finding(changes.page(asked));
       }
@@ -870,15 +872,15 @@ public final class ManifestMachine implements StateMachine {
     if (since(V0_8) && isEmpty() && Restore.leavesRoom(asked)) {
       settingsAlone++;
     }
+    long before = log.snapshot();
     skipIfFirst();
     long snapshot = log.commit(block, blockEra());
     asked.forEach(request -> requests.add(request, snapshot, now));
-    asked.forEach(request -> expiry = expiry.after(request, now));
     for (ChangeRequest request : asked) {
-      if (restore == null || restore.whole()) {
-        Summaries.of(request)
-            .ifPresent(summary -> record(ChangeHistory.Sender.of(request, layout.view()), summary));
+      if ((restore == null || restore.whole()) && !repeatsASetting(request)) {
+        recordCommitted(request, before);
       }
+      expiry = expiry.after(request, now);
       if (request.effect() instanceof ChangeRequest.SetPinPeriod(int seconds)) {
         pinSeconds = seconds;
       }
@@ -888,6 +890,32 @@ public final class ManifestMachine implements StateMachine {
     }
     describedAt = asked.stream().anyMatch(ChangeRequest::changesDetails) ? snapshot : describedAt;
     return Result.of(snapshot);
+  }
+
+  /// Whether it sets a rule of expiry or the pin period to what it is. Below level 10 none counts
+  /// so.
+  private boolean repeatsASetting(ChangeRequest request) {
+    return since(V0_10)
+        && switch (request.effect()) {
+          case ChangeRequest.SetRule(ExpiryRule rule) ->
+              expiry.rulesWith(rule).equals(expiry.rules());
+          case ChangeRequest.SetPinPeriod(int seconds) -> Objects.equals(pinSeconds, seconds);
+          case null, default -> false;
+        };
+  }
+
+  private void recordCommitted(ChangeRequest request, long before) {
+    ChangeSummary summary = Summaries.of(request).orElse(null);
+    if (summary == null || !since(V0_9)) {
+      return;
+    }
+    Fence fence = request.fence();
+    var origin = new ChangeHistory.Origin(before, fence == null ? null : fence.sender());
+    changes.add(
+        ChangeHistory.Sender.of(request, layout.view()),
+        summary,
+        log.snapshot(),
+        since(V0_10) && summary.canBeReverted() ? origin : null);
   }
 
   /// A gateway's own check may be long past, if it was paused or its command was held up.

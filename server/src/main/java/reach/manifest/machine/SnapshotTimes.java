@@ -1,87 +1,115 @@
 package reach.manifest.machine;
 
 import java.time.Instant;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.manifest.Skip;
+import reach.manifest.machine.ClockSpells.Spell;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
-/// When the snapshots that can be pinned were committed. If they are very many, it keeps an even
-/// sample of them.
+/// Finds the snapshot that was the newest at a time, and never guesses between two.
+///
+/// Format level 9 keeps only the [SampledTimes]. From level 10 those hold what has no room among
+/// the [ExactTimes], and the [ClockSpells] are kept too.
 final class SnapshotTimes {
-  static final int MOST = 20_000;
+  /// Older than any that can be pinned.
+  static final long NONE = -1;
 
-  private record Point(long wallMillis, long snapshot) {}
+  record Point(long wallMillis, long snapshot) {}
 
-  private final Deque<Point> points = new ArrayDeque<>();
+  private final SampledTimes sampled;
+  private final ExactTimes exact = new ExactTimes();
+  private ClockSpells clock = new ClockSpells();
 
-  /// Notes the newest snapshot, unless it has it already.
-  void add(long wallMillis, long snapshot, long horizon) {
-    if (!points.isEmpty() && points.getLast().snapshot == snapshot) {
+  SnapshotTimes(SampledTimes sampled) {
+    this.sampled = sampled;
+  }
+
+  /// Notes the time and the newest snapshot, after each command.
+  void add(Point now, long horizon, boolean atFourthLevel) {
+    if (!atFourthLevel) {
+      sampled.add(now, horizon);
       return;
     }
-    points.addLast(new Point(wallMillis, snapshot));
-    while (points.getFirst().snapshot < horizon) {
-      points.removeFirst();
+    clock = spells();
+    clock.add(now);
+    if (!exact.isEmpty() || !sampled.endsWith(now.snapshot)) {
+      exact.add(now, horizon).forEach(old -> sampled.add(old, horizon));
     }
-    if (points.size() > MOST) {
-      thin();
-    }
+    sampled.dropBefore(horizon);
   }
 
-  /// The newest that is known to have been committed by then. Refuses if it cannot be pinned.
+  private ClockSpells spells() {
+    return clock.isEmpty() ? ClockSpells.ofSnapshots(sampled.points()) : clock;
+  }
+
+  /// Refuses if that snapshot cannot be pinned, or if the time may mean several.
   long pinnableAt(long wallMillis, long horizon) {
-    return points.reversed().stream()
-        .filter(point -> point.wallMillis <= wallMillis && point.snapshot >= horizon)
-        .mapToLong(Point::snapshot)
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new Refusal(
-                    Reason.SNAPSHOT_EXPIRED,
-                    "no snapshot that can still be pinned is known from %s or before"
-                        .formatted(Instant.ofEpochMilli(wallMillis))));
+    ClockSpells spells = spells();
+    var meant = new TreeSet<>(spells.hiddenAt(wallMillis));
+    List<Spell> showing = spells.showing(wallMillis);
+    if (!showing.isEmpty()) {
+      meant.addAll(within(showing.getFirst(), wallMillis));
+      meant.addAll(within(showing.getLast(), wallMillis));
+    }
+    Instant time = Instant.ofEpochMilli(wallMillis);
+    if (meant.last() < horizon) {
+      throw new Refusal(
+          Reason.SNAPSHOT_EXPIRED,
+          "no snapshot that can still be pinned is known from %s or before".formatted(time));
+    }
+    if (meant.size() > 1) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "%s may mean %s or snapshot %d, or one between, because the cluster's clock was set, or it had too many snapshots to keep each one's time; give a snapshot's number, which `reach history` shows"
+              .formatted(
+                  time,
+                  meant.first() < horizon ? "an expired snapshot" : "snapshot " + meant.first(),
+                  meant.last()));
+    }
+    return meant.first();
   }
 
-  /// Drops the points that their successors followed soonest, so that those stay which stood for
-  /// longest. No two neighbours go at once.
-  private void thin() {
-    List<Point> all = List.copyOf(points);
-    long[] spans = new long[all.size() - 2];
-    for (int at = 1; at < all.size() - 1; at++) {
-      spans[at - 1] = Math.abs(all.get(at + 1).wallMillis - all.get(at - 1).wallMillis);
-    }
-    long median = Arrays.stream(spans).sorted().toArray()[spans.length / 2];
-    points.clear();
-    points.add(all.getFirst());
-    for (int at = 1; at < all.size(); at++) {
-      if (at < all.size() - 1 && spans[at - 1] <= median) {
-        at++;
+  /// The oldest and the newest that a time within a spell may mean.
+  private List<Long> within(Spell spell, long wallMillis) {
+    Stream<Point> recent =
+        exact.pointsAround(wallMillis, spell.firstSnapshot(), spell.lastSnapshot());
+    List<Point> points =
+        Stream.concat(sampled.points().stream(), recent)
+            .filter(point -> point.snapshot > spell.firstSnapshot())
+            .filter(point -> point.snapshot <= spell.lastSnapshot())
+            .toList();
+    long found = spell.firstSnapshot();
+    long next = spell.lastSnapshot() + 1;
+    for (Point point : points) {
+      if (point.wallMillis > wallMillis) {
+        next = point.snapshot;
+        break;
       }
-      points.add(all.get(at));
+      found = point.snapshot;
     }
+    // Numbers between two points are of snapshots whose times were dropped, unless they were
+    // skipped.
+    return List.of(found, next - found >= Skip.SHORTEST ? found : next - 1);
   }
 
+  /// Writes what format level 9 has.
   Consumer<WireWriter> capture() {
-    List<Point> all = List.copyOf(points);
-    return out -> {
-      out.writeLongs(all.stream().mapToLong(Point::wallMillis).toArray());
-      out.writeLongs(all.stream().mapToLong(Point::snapshot).toArray());
-    };
+    return sampled.capture();
   }
 
-  static SnapshotTimes read(WireReader in) {
-    var times = new SnapshotTimes();
-    long[] millis = in.readLongs();
-    long[] snapshots = in.readLongs();
-    for (int at = 0; at < millis.length; at++) {
-      times.points.add(new Point(millis[at], snapshots[at]));
-    }
-    return times;
+  /// Writes what format level 10 adds: the [ExactTimes] and the [ClockSpells].
+  Consumer<WireWriter> captureRest() {
+    return exact.capture().andThen(clock.capture());
+  }
+
+  void readRest(WireReader in) {
+    exact.read(in);
+    clock.read(in);
   }
 }

@@ -1,7 +1,6 @@
 package reach.manifest.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Instant;
@@ -9,9 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import reach.api.HistoryPage;
-import reach.base.Refusal;
 import reach.manifest.ChangeSummary;
 import reach.manifest.Command;
+import reach.manifest.machine.ChangeHistory.Origin;
 import reach.manifest.machine.ChangeHistory.Sender;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
@@ -25,14 +24,14 @@ class ChangeHistoryTest {
   @Test
   void aTokensBatchesAreSummedByTheMinuteAcrossOtherChangesAndCheckpoints() {
     var ann = new Sender("ann", 1);
-    history.stamp(10 * MINUTE);
+    history.stamp(10 * MINUTE, true);
     history.add(ann, batch("a/", 5), 1);
     history.add(Sender.FOUNDING, batch("c/", 1), 1);
     history.add(ann, DELETION, 2);
     restart();
-    history.stamp(11 * MINUTE - 1);
+    history.stamp(11 * MINUTE - 1, true);
     history.add(ann, batch("b/", 7), 3);
-    history.stamp(11 * MINUTE);
+    history.stamp(11 * MINUTE, true);
     history.add(ann, batch("a/", 2), 4);
     history.add(new Sender("ann", 2), batch("a/", 9), 5);
 
@@ -48,7 +47,7 @@ class ChangeHistoryTest {
 
   @Test
   void theNewestAreKeptAndPagesMissNone() {
-    history.stamp(1);
+    history.stamp(1, true);
     int changes = ChangeHistory.MOST_ENTRIES + 500;
     for (int snapshot = 1; snapshot <= changes; snapshot++) {
       history.add(Sender.FOUNDING, DELETION, snapshot);
@@ -65,30 +64,39 @@ class ChangeHistoryTest {
   @Test
   void theChangeThatBeginsTheHistoryGetsTheFirstTime() {
     history.add(Sender.FOUNDING, DELETION, 1);
-    history.stamp(MINUTE);
-    history.stamp(2 * MINUTE);
+    history.stamp(MINUTE, true);
+    history.stamp(2 * MINUTE, true);
 
     assertThat(all().getFirst().time()).isEqualTo(Instant.ofEpochMilli(MINUTE));
   }
 
   @Test
-  void aTimeNeverNamesALaterSnapshotAndAmongVeryManyOneThatIsNear() {
-    int snapshots = 10 * SnapshotTimes.MOST;
-    long pause = 1_000_000;
-    for (int snapshot = 1; snapshot <= snapshots; snapshot++) {
-      history.stamp(10L * snapshot + (snapshot > 777 ? pause : 0));
-      history.noteNewest(snapshot, 0);
-    }
+  void eachCommandHasItsOwnEntryWithTheSnapshotBeforeItsFirstBatch() {
+    var feed = new Sender("feed", 1);
+    history.stamp(MINUTE, true);
+    history.add(feed, batch("a/", 1), 5, new Origin(0, 77L));
+    history.add(feed, batch("a/", 10), 6, new Origin(5, 88L));
     restart();
+    history.add(feed, batch("a/", 10), 7, new Origin(6, 88L));
+    history.add(feed, batch("a/", 100), 8, new Origin(7, null));
+    history.add(feed, batch("a/", 100), 9, new Origin(8, null));
+    history.stamp(2 * MINUTE, true);
+    history.add(feed, batch("a/", 10), 10, new Origin(9, 88L));
 
-    assertThat(history.times().pinnableAt(pause / 2, 0)).isEqualTo(777);
-    for (long snapshot = 1_000; snapshot <= snapshots; snapshot += 997) {
-      assertThat(history.times().pinnableAt(10 * snapshot + pause, 0))
-          .isBetween(snapshot - 50, snapshot);
+    assertThat(all())
+        .extracting("before", "snapshot", "pairs")
+        .containsExactly(
+            tuple(9L, 10L, 10L), tuple(7L, 9L, 200L), tuple(5L, 7L, 20L), tuple(0L, 5L, 1L));
+  }
+
+  @Test
+  void aTokenWhoseEveryBatchHasANewClientDoesNotFloodIt() {
+    history.stamp(MINUTE, true);
+    for (long client = 1; client <= 100; client++) {
+      history.add(Sender.FOUNDING, batch("a/", 1), client, new Origin(client - 1, client));
     }
-    assertThatThrownBy(() -> history.times().pinnableAt(9, 0)).isInstanceOf(Refusal.class);
-    assertThatThrownBy(() -> history.times().pinnableAt(pause / 2, 778))
-        .isInstanceOf(Refusal.class);
+    assertThat(all()).hasSize(ChangeHistory.MOST_COMMANDS_IN_A_MINUTE + 1);
+    assertThat(all().stream().mapToLong(HistoryPage.Entry::pairs).sum()).isEqualTo(100);
   }
 
   private static ChangeSummary batch(String prefix, long rows) {
@@ -97,8 +105,10 @@ class ChangeHistoryTest {
 
   private void restart() {
     var out = new WireWriter();
-    history.capture().accept(out);
-    history = ChangeHistory.read(new WireReader(out.toBytes()));
+    history.capture().andThen(history.captureRest()).accept(out);
+    var in = new WireReader(out.toBytes());
+    history = ChangeHistory.read(in);
+    history.readRest(in);
   }
 
   private List<HistoryPage.Entry> all() {
