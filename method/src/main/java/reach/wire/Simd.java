@@ -12,29 +12,21 @@ public final class Simd {
   /// The API is far slower than a scalar loop wherever the optimising compiler does not turn it
   /// into single instructions. For gathers and compression that takes AVX2, which ARM's NEON does
   /// not match. See journal/vector-reads.md.
+  ///
+  /// With one or two cores, the loops that wait for the compiler take the time that it needs, and a
+  /// busy node stops answering. See journal/bugs/one-core-nodes-fall-silent.md.
   public static final boolean ENABLED =
-      option("UseAVX") >= 2
+      Runtime.getRuntime().availableProcessors() > 2
+          && option("UseAVX") >= 2
           && option("MaxVectorSize") >= 32
           && option("TieredStopAtLevel") == 4
           && (ModuleLayer.boot().findModule(MODULE).isPresent() || loadModule());
 
-  /// A constant, so that a JVM with more cores compiles no test of [#heldBack].
-  private static final boolean FEW_CORES = Runtime.getRuntime().availableProcessors() <= 2;
-
-  private static volatile boolean heldBack;
-
   private Simd() {}
 
-  /// Whether this call should take a vector loop. The answer can change between two calls.
+  /// The same for the JVM's whole life.
   public static boolean inUse() {
-    return ENABLED && !(FEW_CORES && heldBack);
-  }
-
-  /// Keeps a JVM with one or two cores to the scalar loops, or lets it go. While a node starts
-  /// there, the optimiser is so busy that vector loops would stay slow for over ten seconds. See
-  /// journal/cold-jvms.md.
-  public static void holdBack(boolean hold) {
-    heldBack = hold;
+    return ENABLED;
   }
 
   /// A JVM that starts with an incubating module cannot use the linked classes of its ahead-of-time

@@ -11,8 +11,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /// Each case has a JVM of its own, with a node's access to the Vector API.
 class SimdTest {
   @ParameterizedTest
-  @CsvSource({"1, false", "4, true"})
-  void onlyAJvmWithFewCoresHoldsItsVectorLoopsBack(int cores, boolean atOnce) throws Exception {
+  @CsvSource({"1, false", "2, false", "4, true"})
+  void aJvmWithFewCoresNeverTakesTheVectorLoops(int cores, boolean mayTakeThem) throws Exception {
     Process jvm =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -21,26 +21,27 @@ class SimdTest {
                 "--add-exports=java.base/jdk.internal.module=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
-                HeldThenFree.class.getName())
+                Packing.class.getName())
             .redirectErrorStream(true)
             .start();
 
-    assertThat(jvm.inputReader().readAllAsString())
-        .contains("held %b, free %b, same true".formatted(atOnce && Simd.ENABLED, Simd.ENABLED));
+    String printed = jvm.inputReader().readAllAsString();
+    assertThat(printed).contains("same true");
+    // This JVM may have few cores itself.
+    if (!mayTakeThem || Simd.ENABLED) {
+      assertThat(printed).contains("vectors " + mayTakeThem);
+    }
   }
 
-  static final class HeldThenFree {
-    private HeldThenFree() {}
+  static final class Packing {
+    private Packing() {}
 
     static void main() {
       int[] values = new SplittableRandom(1).ints(1_000, 0, 5_000).toArray();
-      Simd.holdBack(true);
-      boolean held = Simd.inUse();
       var writer = new WireWriter();
       writer.writePacked(values, values.length);
-      Simd.holdBack(false);
       boolean same = Arrays.equals(values, new WireReader(writer.toBytes()).readPacked());
-      System.out.printf("held %b, free %b, same %b%n", held, Simd.inUse(), same);
+      System.out.printf("vectors %b, same %b%n", Simd.inUse(), same);
     }
   }
 }
