@@ -6,7 +6,7 @@ import java.util.function.IntUnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 import reach.sketch.Household;
 import reach.sketch.Households;
-import reach.sketch.Sharding;
+import reach.sketch.Slicing;
 
 /// Pairs to add and remove, on their way into a block. It keeps the order of its rows. Not
 /// thread-safe.
@@ -94,26 +94,26 @@ public final class PairBatch {
   }
 
   /// One slice of live pairs for each group. A group without pairs gets an empty array.
-  public byte[][] slices(Sharding sharding) {
-    return slices(sharding, Change.Pairs.LIVE);
+  public byte[][] slices(Slicing slicing) {
+    return slices(slicing, Change.Pairs.LIVE);
   }
 
   /// The same, for pairs that wait under a load.
-  public byte[][] slices(Sharding sharding, long load) {
-    return slices(sharding, load, Days.NONE);
+  public byte[][] slices(Slicing slicing, long load) {
+    return slices(slicing, load, Days.NONE);
   }
 
   /// The same, with a [day][Change.Pairs#day].
-  public byte[][] slices(Sharding sharding, long load, int day) {
+  public byte[][] slices(Slicing slicing, long load, int day) {
     int[] groupOf = new int[positions.size()];
-    int[] households = new int[sharding.groups()];
-    int[] pairs = new int[sharding.groups()];
+    int[] households = new int[slicing.slices()];
+    int[] pairs = new int[slicing.slices()];
     for (int i = 0; i < groupOf.length; i++) {
-      groupOf[i] = sharding.groupOf(placements.getInt(i));
+      groupOf[i] = slicing.sliceOf(placements.getInt(i));
       households[groupOf[i]]++;
       pairs[groupOf[i]] += end(i) - starts.getInt(i);
     }
-    var shares = new Share[sharding.groups()];
+    var shares = new Share[slicing.slices()];
     for (int group = 0; group < shares.length; group++) {
       shares[group] = new Share(households[group], pairs[group]);
     }

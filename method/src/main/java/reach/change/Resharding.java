@@ -10,24 +10,36 @@ import reach.base.Refusal;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.sketch.Sharding;
+import reach.sketch.Slicing;
 
 /// Cuts one snapshot's slices again, for another number of groups. The result depends only on their
 /// bytes, so all replicas of a group get the same.
 public final class Resharding {
   private record Kind(long load, int day) {}
 
-  private final Sharding sharding;
+  private final Slicing slicing;
   private final List<List<byte[]>> records;
   private final DetailBatch details = new DetailBatch();
 
-  private Resharding(Sharding sharding) {
-    this.sharding = sharding;
-    records = Stream.<List<byte[]>>generate(ArrayList::new).limit(sharding.groups()).toList();
+  private Resharding(Slicing slicing) {
+    this.slicing = slicing;
+    records = Stream.<List<byte[]>>generate(ArrayList::new).limit(slicing.slices()).toList();
   }
 
   /// @param slices one for each group of any division of the same shards, without the shared part
   public static byte[][] of(byte[][] slices, Sharding sharding) {
-    return slices.length == sharding.groups() ? slices : new Resharding(sharding).cut(slices);
+    return slices.length == sharding.groups() ? slices : into(slices, sharding);
+  }
+
+  /// The same for slices that may differ from those wanted though they are as many.
+  public static byte[][] into(byte[][] slices, Slicing slicing) {
+    return new Resharding(slicing).cut(slices);
+  }
+
+  public static boolean hasDetails(byte[][] slices) {
+    return Stream.of(slices)
+        .flatMap(slice -> SliceFormat.read(slice).stream())
+        .anyMatch(Change.Describe.class::isInstance);
   }
 
   /// No household is in two slices, so only the order within each matters. Taking one record of
@@ -42,7 +54,7 @@ public final class Resharding {
       take(left.stream().map(Iterator::next).toList());
       left = left.stream().filter(Iterator::hasNext).toList();
     }
-    append(details.slices(sharding.groups()));
+    append(details.slices(slicing.slices()));
     return records.stream().map(SliceFormat::join).toArray(byte[][]::new);
   }
 
@@ -64,8 +76,8 @@ public final class Resharding {
         default -> throw new Refusal(Reason.MALFORMED, "a slice has a record for every group");
       }
     }
-    batches.forEach((kind, batch) -> append(batch.slices(sharding, kind.load, kind.day)));
-    append(ErasureSlices.of(erased, sharding));
+    batches.forEach((kind, batch) -> append(batch.slices(slicing, kind.load, kind.day)));
+    append(ErasureSlices.of(erased, slicing));
   }
 
   private void append(byte[][] slices) {

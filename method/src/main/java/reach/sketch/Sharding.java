@@ -6,7 +6,7 @@ import static reach.base.Checks.require;
 ///
 /// A group is a range of consecutive shards that is stored, replicated, moved and asked as one, so
 /// a query costs one call for each group and not one for each shard.
-public record Sharding(int shards, int groups) {
+public record Sharding(int shards, int groups) implements Slicing {
   public static final int MAX_SHARDS = 65_536;
 
   /// A cluster that is regrouped numbers each new set of groups from the next multiple of this.
@@ -24,8 +24,21 @@ public record Sharding(int shards, int groups) {
 
   /// The group of a household with this non-negative placement hash.
   public int groupOf(int placement) {
-    long shard = ((long) placement * shards) >>> 31;
-    return (int) (shard * groups / shards);
+    return (int) ((long) shardOf(placement) * groups / shards);
+  }
+
+  int shardOf(int placement) {
+    return (int) (((long) placement * shards) >>> 31);
+  }
+
+  @Override
+  public int slices() {
+    return groups;
+  }
+
+  @Override
+  public int sliceOf(int placement) {
+    return groupOf(placement);
   }
 
   /// Whether a group has a shard in common with one of another division of the same shards.
@@ -46,7 +59,7 @@ public record Sharding(int shards, int groups) {
     return first == last ? "shard " + first : "shards " + first + "-" + last;
   }
 
-  private long firstShard(int group) {
-    return Math.ceilDiv((long) group * shards, groups);
+  int firstShard(int group) {
+    return (int) Math.ceilDiv((long) group * shards, groups);
   }
 }

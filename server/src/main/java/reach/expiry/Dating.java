@@ -55,7 +55,7 @@ public record Dating(ExpiryClient expiry, Dictionary dictionary, int groups) {
     var dated = new DatedSlices(coverageOf(state), day, state.today());
     byte[][] written = slices.stream().map(dated::write).toArray(byte[][]::new);
     Expiry.Terms terms = expires ? state.datedTerms() : state.terms();
-    return new DatedParts(new BlockParts(parts.shared(), written), terms.dropping(dated.expired()));
+    return new DatedParts(parts.withSlices(written), terms.dropping(dated.expired()));
   }
 
   private static int dueUnderAnyRule(Expiry state) {

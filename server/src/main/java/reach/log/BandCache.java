@@ -7,14 +7,19 @@ import reach.manifest.BlockId;
 
 /// The bands that a log node has lately fetched or is fetching. The oldest are dropped first.
 final class BandCache {
-  private static final long MAX_BYTES = Math.min(128 << 20, NodeHeap.sharedBytes() / 10);
+  static final long MAX_BYTES = Math.min(128 << 20, NodeHeap.sharedBytes() / 10);
   private static final int SLICE_OVERHEAD_BYTES = 64;
 
   record Key(BlockId block, Bands bands, int band) {}
 
   private final LinkedHashMap<Key, CompletableFuture<BlockParts>> bands = new LinkedHashMap<>();
   private final LinkedHashMap<Key, Long> sizes = new LinkedHashMap<>();
+  private final long maxBytes;
   private long bytes;
+
+  BandCache(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
 
   /// A band's slices, now or later.
   ///
@@ -35,7 +40,7 @@ final class BandCache {
       sizes.put(key, size);
       bytes += size;
     }
-    while (bytes > MAX_BYTES) {
+    while (bytes > maxBytes) {
       var oldest = sizes.pollFirstEntry();
       bands.remove(oldest.getKey());
       bytes -= oldest.getValue();

@@ -21,15 +21,25 @@ final class BandReader {
   private final BlockCutter files;
   private final BlockFetcher fetcher;
 
-  private final BandCache cache = new BandCache();
+  private final BandCache cache;
   private final Executor fetchThreads;
 
   BandReader(Host host, BlockCutter files, BlockFetcher fetcher) {
+    this(host, files, fetcher, "log-fetch", 1);
+  }
+
+  /// @param divisor of the usual threads and cache
+  private BandReader(Host host, BlockCutter files, BlockFetcher fetcher, String name, int divisor) {
     this.host = host;
     this.files = files;
     this.fetcher = fetcher;
+    cache = new BandCache(BandCache.MAX_BYTES / divisor);
+    fetchThreads = host.scheduler().pool(name, FETCHERS / divisor);
+  }
 
-    fetchThreads = host.scheduler().pool("log-fetch", FETCHERS);
+  /// A smaller one, which takes neither this one's threads nor its cache.
+  BandReader forNewSet() {
+    return new BandReader(host, files, fetcher, "log-fetch-new", 4);
   }
 
   /// Runs something that waits for another node.

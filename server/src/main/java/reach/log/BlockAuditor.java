@@ -156,10 +156,7 @@ final class BlockAuditor {
 
   private void copy(Block block) throws IOException {
     int groups = host.config().sharding().groups();
-    var all = new SliceRead(List.of(block), groups, 0, groups);
-    BlockParts parts =
-        fetcher.read(all, host.scheduler().afterStall(Timing.LONG_TIMEOUT)).getFirst();
-    byte[] bytes = BlockFormat.encode(block.id(), parts);
+    byte[] bytes = fetcher.copy(block, host.scheduler().afterStall(Timing.LONG_TIMEOUT));
     check(BlockFormat.header(bytes, groups).checksum() == block.checksum(), "a copy differs");
     files.repair(bytes);
     host.scheduler().pause(Duration.ofMillis(bytes.length / REPAIR_BYTES_PER_MILLI));

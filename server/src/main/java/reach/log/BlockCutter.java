@@ -8,8 +8,9 @@ import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.sketch.Sharding;
 
-/// Reads this node's blocks for any set of groups. Blocks always have the founding set's slices, so
-/// for another number of groups one is cut again, once for all bands.
+/// Reads this node's blocks for any set of groups. One that was not [sliced][BlockSlicing] for the
+/// set is decoded and cut again, which is slow: it is from before the set or from below format
+/// level 10, or has details.
 final class BlockCutter {
   private static final long MAX_BYTES = Math.min(64 << 20, NodeHeap.sharedBytes() / 20);
   private static final int SLICE_OVERHEAD_BYTES = 32;
@@ -31,11 +32,13 @@ final class BlockCutter {
 
   /// As [BlockFiles#parts], in a set of so many groups.
   BlockParts parts(Block block, int groups, int first, int end) {
-    if (groups == founding.groups()) {
-      return files.parts(block, first, end);
-    }
-    BlockParts all = cut(block, groups);
-    return new BlockParts(all.shared(), Arrays.copyOfRange(all.slices(), first, end));
+    return files
+        .parts(block, groups, first, end)
+        .orElseGet(
+            () -> {
+              BlockParts all = cut(block, groups);
+              return all.withSlices(Arrays.copyOfRange(all.slices(), first, end));
+            });
   }
 
   /// One at a time, which bounds the heap that they take.
@@ -43,7 +46,7 @@ final class BlockCutter {
     var key = new Key(block.id(), groups);
     BlockParts cut = recent.get(key);
     if (cut == null) {
-      BlockParts stored = files.parts(block, 0, founding.groups());
+      BlockParts stored = files.parts(block);
       var sharding = new Sharding(founding.shards(), groups);
       cut = new BlockParts(stored.shared(), Resharding.of(stored.slices(), sharding));
       while (!recent.isEmpty() && bytes + sizeOf(cut) > MAX_BYTES) {

@@ -11,18 +11,23 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
 import org.apache.commons.io.function.IOSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.change.SliceFormat;
 import reach.manifest.Audit;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.runtime.Disk;
+import reach.sketch.Pieces;
 
 /// A log node's folder: one file for each block, named by its id.
 ///
@@ -77,7 +82,7 @@ final class BlockFiles {
     BlockFormat block = BlockFormat.whole(bytes, groups);
     BlockId id = block.id();
     if (isSound(id)) {
-      if (header(id).checksum() != block.checksum()) {
+      if (header(id, sizes.getOrDefault(id, bytes.length)).checksum() != block.checksum()) {
         throw new Refusal(Reason.CONFLICT, "block " + id + " is stored with other contents");
       }
       return;
@@ -108,18 +113,46 @@ final class BlockFiles {
     }
   }
 
-  /// The checked shared part, and slices of the groups from `first` up to `end`.
-  BlockParts parts(Block block, int first, int end) {
+  /// The checked shared part, and slices of the groups from `first` up to `end` in a set of so
+  /// many. It is empty if the block was not sliced for such a set.
+  Optional<BlockParts> parts(Block block, int ofGroups, int first, int end) {
     return reading(
         block.id(),
         () -> {
-          BlockFormat header = header(block.id());
-          check(header.checksum() == block.checksum(), "a block differs from the manifest's");
-          byte[][] slices = read(header, first, end);
-          return header.hasSharedPart()
-              ? new BlockParts(read(header, groups, groups + 1)[0], slices)
-              : BlockParts.of(slices);
+          BlockFormat header = header(block);
+          Pieces pieces = header.pieces();
+          boolean fits = pieces == null ? ofGroups == groups : pieces.groups().contains(ofGroups);
+          return fits ? Optional.of(parts(header, pieces, ofGroups, first, end)) : Optional.empty();
         });
+  }
+
+  /// The same for all the groups of some set that it was sliced for.
+  BlockParts parts(Block block) {
+    return reading(
+        block.id(),
+        () -> {
+          BlockFormat header = header(block);
+          Pieces pieces = header.pieces();
+          int ofGroups = pieces == null ? groups : pieces.groups().getFirst();
+          return parts(header, pieces, ofGroups, 0, ofGroups);
+        });
+  }
+
+  private BlockParts parts(
+      BlockFormat header, @Nullable Pieces pieces, int ofGroups, int first, int end)
+      throws IOException {
+    IntUnaryOperator start = group -> pieces == null ? group : pieces.firstPiece(ofGroups, group);
+    int base = start.applyAsInt(first);
+    List<byte[]> stored = List.of(read(header, base, start.applyAsInt(end)));
+    byte[][] slices = new byte[end - first][];
+    for (int group = first; group < end; group++) {
+      slices[group - first] =
+          SliceFormat.join(
+              stored.subList(start.applyAsInt(group) - base, start.applyAsInt(group + 1) - base));
+    }
+    return header.hasSharedPart()
+        ? new BlockParts(read(header, header.slices(), header.slices() + 1)[0], slices)
+        : BlockParts.of(slices);
   }
 
   private byte[][] read(BlockFormat header, int first, int end) throws IOException {
@@ -138,13 +171,19 @@ final class BlockFiles {
   /// Reads a block back and checks every byte. Refuses as `DAMAGED` if it fails, and as `MISMATCH`
   /// if it has a format that this build cannot read.
   int verify(BlockId id) {
+    return whole(id).length;
+  }
+
+  /// The same, and gives its bytes.
+  byte[] whole(BlockId id) {
     return reading(
         id,
         () -> {
           long size = disk.size(file(id));
           check(size <= MAX_BLOCK_BYTES, "a block is too long");
-          checkId(BlockFormat.whole(disk.read(file(id), 0, (int) size), groups), id);
-          return (int) size;
+          byte[] bytes = disk.read(file(id), 0, (int) size);
+          checkId(BlockFormat.whole(bytes, groups), id);
+          return bytes;
         });
   }
 
@@ -257,11 +296,17 @@ final class BlockFiles {
     unopened.remove(id);
   }
 
-  private BlockFormat header(BlockId id) throws IOException {
-    byte[] bytes = disk.read(file(id), 0, BlockFormat.headerBytes(groups));
-    int parts = BlockFormat.partsOf(bytes, groups);
-    if (parts > groups) {
-      bytes = disk.read(file(id), 0, BlockFormat.headerBytes(parts));
+  private BlockFormat header(Block block) throws IOException {
+    BlockFormat header = header(block.id(), block.bytes());
+    check(header.checksum() == block.checksum(), "a block differs from the manifest's");
+    return header;
+  }
+
+  private BlockFormat header(BlockId id, int blockBytes) throws IOException {
+    byte[] bytes = disk.read(file(id), 0, Math.min(blockBytes, BlockFormat.headerBytes(groups)));
+    int headerBytes = BlockFormat.headerBytesOf(bytes, groups);
+    if (headerBytes > bytes.length) {
+      bytes = disk.read(file(id), 0, headerBytes);
     }
     return checkId(BlockFormat.header(bytes, groups), id);
   }

@@ -44,7 +44,7 @@ record BlockPlacer(Host host, ManifestClient manifest, String method) {
 
   Block store(BlockId id, BlockParts parts, Deadline deadline) {
     byte[] bytes = BlockFormat.encode(id, parts);
-    int checksum = BlockFormat.header(bytes, parts.slices().length).checksum();
+    int checksum = BlockFormat.header(bytes, host.config().sharding().groups()).checksum();
     return new Block(id, checksum, bytes.length, store(bytes, deadline));
   }
 

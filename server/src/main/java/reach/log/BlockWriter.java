@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -30,6 +31,7 @@ import reach.runtime.Coalescer;
 import reach.runtime.CommitDelay;
 import reach.runtime.Host;
 import reach.runtime.Retry;
+import reach.sketch.Slicing;
 
 /// Gathers a gateway's concurrent changes into blocks, and acknowledges each when its block is
 /// durable and committed.
@@ -73,6 +75,7 @@ public final class BlockWriter {
 
   private final Host host;
   private final ManifestClient manifest;
+  private final BlockSlicing slicing;
   private final BlockCommitter committer;
   private final Coalescer<Waiting, CompletableFuture<Saved>> blocks;
   private final CommitDelay sharing = new CommitDelay(LONGEST_DELAY);
@@ -81,6 +84,7 @@ public final class BlockWriter {
   public BlockWriter(Host host, ManifestClient manifest) {
     this.host = host;
     this.manifest = manifest;
+    slicing = new BlockSlicing(manifest, host.config().sharding());
     committer = new BlockCommitter(host, manifest);
     var limits = new Coalescer.Limits(MAX_BLOCKS_IN_FLIGHT, FULL_BLOCK_BYTES, MAX_HELD_BYTES);
     blocks = new Coalescer<>(host.scheduler(), "the log", limits, this::delay, this::write);
@@ -99,12 +103,15 @@ public final class BlockWriter {
   public Saved append(
       BlockParts parts, ChangeRequest request, BooleanSupplier senderHasGone, Deadline deadline) {
     require(
-        parts.slices().length == host.config().sharding().groups(),
+        parts.slices().length
+            == Objects.<Slicing>requireNonNullElse(parts.pieces(), slicing.founding()).slices(),
         "a batch has a slice per group");
     if (parts.bytes() > MAX_BATCH_BYTES) {
       throw new Refusal(Reason.TOO_LARGE, "a batch takes at most " + MAX_BATCH_BYTES + " bytes");
     }
-    var waiting = new Waiting(parts, request, senderHasGone, deadline, new CompletableFuture<>());
+    var waiting =
+        new Waiting(
+            slicing.fit(parts), request, senderHasGone, deadline, new CompletableFuture<>());
     return manifest.whileServable(
         deadline,
         () -> {
@@ -172,7 +179,9 @@ public final class BlockWriter {
     var block = new ArrayList<Waiting>();
     for (Waiting waiting : open) {
       IdempotencyKey key = waiting.request().key();
-      if (!waiting.goesAlone() && (key == null || keys.add(key.name()))) {
+      if (!waiting.goesAlone()
+          && Objects.equals(waiting.parts().pieces(), open.getFirst().parts().pieces())
+          && (key == null || keys.add(key.name()))) {
         block.add(waiting);
       }
     }

@@ -9,6 +9,8 @@ import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.cluster.NodeConfig;
+import reach.manifest.BlockId;
+import reach.manifest.GroupSets;
 import reach.manifest.client.ManifestClient;
 import reach.runtime.DiskProbe;
 import reach.runtime.Host;
@@ -73,6 +75,7 @@ public final class LogNode implements AutoCloseable {
     // Separate pools, because serving a shard waits for reads on other log nodes.
     var writers = new Workers(host.scheduler(), "log-write", 8, 64);
     var readers = new Workers(host.scheduler(), "log-read", 4, 1_024);
+    var readersForNewSet = new Workers(host.scheduler(), "log-read-new", 2, 1_024);
     var tail = new TailCache(host.scheduler(), manifest);
     var bands = new BandReader(host, cutter, fetcher);
     var slices = new SliceServer(host, manifest, tail, bands);
@@ -85,9 +88,16 @@ public final class LogNode implements AutoCloseable {
     host.transport()
         .serve(
             SliceRead.METHOD,
-            (request, deadline) ->
-                readers.call(
-                    () -> SliceRead.fromBytes(request, founding).answer(cutter), deadline));
+            (request, deadline) -> {
+              SliceRead read = SliceRead.fromBytes(request, founding);
+              return (isForNewSet(read) ? readersForNewSet : readers)
+                  .call(() -> read.answer(cutter), deadline);
+            });
+    host.transport()
+        .serve(
+            BlockFetcher.COPY,
+            (id, deadline) ->
+                readers.call(() -> files.whole(Versioned.read(id, BlockId.class)), deadline));
     host.transport()
         .serve(
             LogReader.METHOD,
@@ -105,6 +115,11 @@ public final class LogNode implements AutoCloseable {
                       return new byte[0];
                     },
                     deadline));
+  }
+
+  private boolean isForNewSet(SliceRead read) {
+    GroupSets sets = manifest.layout().sets();
+    return sets.regrouping() != null && read.groups() == sets.regrouping().target().size();
   }
 
   public static LogNode start(Host host, ManifestClient manifest) {

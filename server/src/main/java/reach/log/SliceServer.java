@@ -20,6 +20,9 @@ import reach.runtime.Workers;
 
 /// Gives a replica its next slices, wherever their blocks are kept, or from a spool once those are
 /// truncated.
+///
+/// The replicas of a set that is being built are many and far behind. They have a few threads and a
+/// cache of their own, so that no replica that serves waits for them.
 final class SliceServer {
   /// What one reply should carry of a band, if blocks divide evenly between groups.
   static final int BAND_BYTES = 8 << 20;
@@ -38,6 +41,9 @@ final class SliceServer {
   /// behind. The threads bound those.
   private static final int SMALL_BYTES = 256 << 10;
 
+  /// They also bound the heap that such replies take.
+  private static final int NEW_SET_THREADS = 2;
+
   private final Host host;
   private final ManifestClient manifest;
   private final BandReader reader;
@@ -45,6 +51,8 @@ final class SliceServer {
   private final Bands founding;
   private final Workers servers;
   private final ReplyRoom room;
+  private final BandReader newSetReader;
+  private final Workers newSetServers;
 
   SliceServer(Host host, ManifestClient manifest, TailCache tail, BandReader reader) {
     this.host = host;
@@ -54,6 +62,8 @@ final class SliceServer {
     founding = Bands.of(host.config());
     servers = new Workers(host.scheduler(), "log-follow", 16, 4_096);
     room = new ReplyRoom(host.scheduler(), ROOM_BYTES);
+    newSetReader = reader.forNewSet();
+    newSetServers = new Workers(host.scheduler(), "log-follow-new", NEW_SET_THREADS, 4_096);
   }
 
   /// Answers a long poll with a [SliceReply] for each group that fits. It takes a thread only once
@@ -66,9 +76,12 @@ final class SliceServer {
     int end = first + bands.end(band) - bands.first(band);
     require(
         groups.stream().allMatch(group -> group >= first && group < end), "a poll is for one band");
-    return tail.hold(request.after(), request.wanted(), deadline)
-        ? servers.call(() -> begin(request, deadline), deadline).get()
-        : SliceReply.toBytes(Collections.nCopies(groups.size(), SliceReply.NONE));
+    if (!tail.hold(request.after(), request.wanted(), deadline)) {
+      return SliceReply.toBytes(Collections.nCopies(groups.size(), SliceReply.NONE));
+    }
+    return manifest.layout().sets().isBeingBuilt(groups.getFirst())
+        ? newSetServers.call(() -> begin(request, newSetReader, deadline).read.get(), deadline)
+        : servers.call(() -> inTurn(begin(request, reader, deadline), deadline), deadline).get();
   }
 
   private Bands bandsOf(LogReader.Request request) {
@@ -76,25 +89,28 @@ final class SliceServer {
     return founding.forSetOf(request.groups().getFirst(), manifest.layout());
   }
 
-  /// Makes a small reply at once, and leaves the wait for a large one to the caller's thread.
-  private Supplier<byte[]> begin(LogReader.Request request, Deadline deadline) {
+  /// A reply that has yet to be made, and about how many bytes that takes.
+  private record Begun(long bytes, Supplier<byte[]> read) {}
+
+  private Begun begin(LogReader.Request request, BandReader reader, Deadline deadline) {
     if (request.after() < manifest.progress().truncated()) {
       Spool spool = findSpool(request, deadline);
-      return reply(spool.block().bytes(), deadline, () -> read(request, spool, deadline));
+      return new Begun(spool.block().bytes(), () -> read(request, spool, reader, deadline));
     }
     BlockPage page = tail.after(request.after());
     Bands bands = bandsOf(request);
     long limit = Math.min(REPLY_BYTES, request.limit()) * bands.count();
     List<Block> blocks = page.unbroken(Math.min(MAX_SPAN_BYTES, limit));
-    return reply(bandBytes(blocks, bands), deadline, () -> read(request, page, blocks, deadline));
+    return new Begun(bandBytes(blocks, bands), () -> read(request, page, blocks, reader, deadline));
   }
 
-  private Supplier<byte[]> reply(long bytes, Deadline deadline, Supplier<byte[]> read) {
-    if (bytes <= SMALL_BYTES) {
-      byte[] reply = read.get();
+  /// Makes a small reply at once, and leaves the wait for a large one to the caller's thread.
+  private Supplier<byte[]> inTurn(Begun begun, Deadline deadline) {
+    if (begun.bytes <= SMALL_BYTES) {
+      byte[] reply = begun.read.get();
       return () -> reply;
     }
-    return () -> room.make(bytes, deadline, () -> servers.call(read::get, deadline));
+    return () -> room.make(begun.bytes, deadline, () -> servers.call(begun.read::get, deadline));
   }
 
   private Spool findSpool(LogReader.Request request, Deadline deadline) {
@@ -111,7 +127,8 @@ final class SliceServer {
   }
 
   /// For the first group alone, since the spool may lack the others.
-  private byte[] read(LogReader.Request request, Spool spool, Deadline deadline) {
+  private byte[] read(
+      LogReader.Request request, Spool spool, BandReader reader, Deadline deadline) {
     int group = request.groups().getFirst();
     int part = SpoolFormat.partOf(group, founding.groups());
     var parts = reader.gather(List.of(spool.block()), founding, founding.bandOf(part)).getFirst();
@@ -126,7 +143,11 @@ final class SliceServer {
   }
 
   private byte[] read(
-      LogReader.Request request, BlockPage page, List<Block> blocks, Deadline deadline) {
+      LogReader.Request request,
+      BlockPage page,
+      List<Block> blocks,
+      BandReader reader,
+      Deadline deadline) {
     Bands bands = bandsOf(request);
     int band = bands.bandOf(request.groups().getFirst());
     var slices = new ArrayList<BlockParts>();

@@ -30,7 +30,7 @@ final class SpoolFormat {
     return block.bytes() + LENGTH_BYTES * (1L + block.slices().length);
   }
 
-  /// A spool has as many parts as any block, though it may keep groups of any set.
+  /// A spool has a part for each founding group, though it may keep groups of any set.
   static int partOf(int group, int parts) {
     return Sharding.indexOf(group) % parts;
   }

@@ -23,8 +23,8 @@
 /// one in too few failure domains.
 ///
 /// A block has a *shared part* for what all groups must know, such as a deletion. Neighbouring
-/// groups form a *band*, whose home log node fetches and caches their slices. Blocks keep the
-/// slices of the founding set of groups, and log nodes cut them again for any other.
+/// groups form a *band*, whose home log node fetches and caches their slices. A block is sliced
+/// wherever a group of any present set begins, so each set's slices are ranges of its bytes.
 @NullMarked
 package reach.log;
 

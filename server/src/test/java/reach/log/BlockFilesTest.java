@@ -15,12 +15,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.runtime.SystemDisk;
+import reach.sketch.Pieces;
 import reach.sketch.Sharding;
 
 class BlockFilesTest {
@@ -54,8 +56,9 @@ class BlockFilesTest {
       assertThat(HexFormat.of().formatHex(Files.readAllBytes(file)))
           .isEqualTo(new String(golden.readAllBytes(), UTF_8).replace("\n", ""));
     }
-    assertThat(files.parts(BLOCK, 0, 3).slices()).isDeepEqualTo(SLICES);
-    assertThat(files.parts(BLOCK, 2, 3).slices()).isDeepEqualTo(new byte[][] {SLICES[2]});
+    assertThat(files.parts(BLOCK, 3, 0, 3).orElseThrow().slices()).isDeepEqualTo(SLICES);
+    assertThat(files.parts(BLOCK, 3, 2, 3).orElseThrow().slices())
+        .isDeepEqualTo(new byte[][] {SLICES[2]});
   }
 
   @Test
@@ -65,9 +68,40 @@ class BlockFilesTest {
     assertThat(HexFormat.of().formatHex(bytes))
         .startsWith("52424c4b02000000")
         .endsWith("01020301040109");
-    BlockParts parts = files.parts(blockOf(bytes), 1, 3);
+    BlockParts parts = files.parts(blockOf(bytes), 3, 1, 3).orElseThrow();
     assertThat(parts.forStore(0)).containsExactly(1, 9);
     assertThat(parts.forStore(1)).containsExactly(1, 9, 4);
+  }
+
+  @Test
+  void aBlockInPiecesGivesEachOfItsSetsRunsOfThem() throws IOException {
+    byte[][] four = {{2, 10}, {2, 11}, {2, 12}, {2, 13}};
+    byte[] bytes =
+        BlockFormat.encode(ID, new BlockParts(new byte[0], four, new Pieces(6, List.of(3, 2))));
+    Files.write(file, bytes);
+    Block block = blockOf(bytes);
+
+    assertThat(HexFormat.of().formatHex(bytes))
+        .startsWith("52424c4b03000000")
+        .contains("06000000" + "02000000" + "03000000" + "00000000")
+        .endsWith("020a020b020c020d");
+    assertThat(files.parts(block, 2, 0, 2).orElseThrow().slices())
+        .isDeepEqualTo(new byte[][] {{2, 10, 11}, {2, 12, 13}});
+    assertThat(files.parts(block, 3, 1, 3).orElseThrow().slices())
+        .isDeepEqualTo(new byte[][] {{2, 11, 12}, {2, 13}});
+    assertThat(files.parts(block, 4, 0, 4)).isEmpty();
+    assertThat(files.whole(ID)).isEqualTo(bytes);
+  }
+
+  @Test
+  void aBlockMayBeShorterThanTheFoundingSetsHeader(@TempDir Path data) throws IOException {
+    var ofMany = new BlockFiles(new SystemDisk(), data, 200);
+    byte[][] one = {{2, 10}};
+    byte[] bytes =
+        BlockFormat.encode(ID, new BlockParts(new byte[0], one, new Pieces(600, List.of(1))));
+    ofMany.put(bytes);
+    ofMany.put(bytes);
+    assertThat(ofMany.parts(blockOf(bytes)).slices()).isDeepEqualTo(one);
   }
 
   @ParameterizedTest
@@ -83,15 +117,16 @@ class BlockFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void damageToAnyByteAndEveryCutAreRefused(int sharedBytes) throws IOException {
-    byte[] bytes = BlockFormat.encode(ID, new BlockParts(new byte[sharedBytes], SLICES));
+  @CsvSource({"0, false", "2, false", "0, true", "2, true"})
+  void damageToAnyByteAndEveryCutAreRefused(int sharedBytes, boolean inPieces) throws IOException {
+    Pieces pieces = inPieces ? new Pieces(6, List.of(1, 3)) : null;
+    byte[] bytes = BlockFormat.encode(ID, new BlockParts(new byte[sharedBytes], SLICES, pieces));
     for (int at = 0; at < bytes.length; at++) {
       byte[] flipped = bytes.clone();
       flipped[at] ^= 1;
       for (byte[] damaged : List.of(flipped, Arrays.copyOf(bytes, at))) {
         Files.write(file, damaged);
-        assertRefused(Reason.DAMAGED, () -> files.parts(blockOf(bytes), 0, 3));
+        assertRefused(Reason.DAMAGED, () -> files.parts(blockOf(bytes), 3, 0, 3).orElseThrow());
         assertRefused(Reason.DAMAGED, () -> files.verify(ID));
         assertRefused(Reason.DAMAGED, () -> files.put(damaged));
       }
@@ -105,7 +140,7 @@ class BlockFilesTest {
     Files.write(file, damaged);
     assertRefused(Reason.DAMAGED, () -> files.verify(ID));
     assertThat(files.inventory("n0").damaged()).containsExactly(ID);
-    assertThat(files.parts(BLOCK, 0, 1).slices()[0]).isEqualTo(SLICES[0]);
+    assertThat(files.parts(BLOCK, 3, 0, 1).orElseThrow().slices()[0]).isEqualTo(SLICES[0]);
     files.put(BYTES);
     assertThat(files.inventory("n0").sound()).containsExactly(ID);
   }
@@ -128,9 +163,9 @@ class BlockFilesTest {
   @Test
   void anotherValidBlockInItsPlaceIsRefused() throws IOException {
     Files.write(file, BlockFormat.encode(new BlockId(1_000, 3), BlockParts.of(SLICES)));
-    assertRefused(Reason.DAMAGED, () -> files.parts(BLOCK, 0, 1).slices());
+    assertRefused(Reason.DAMAGED, () -> files.parts(BLOCK, 3, 0, 1).orElseThrow().slices());
     Files.write(file, BlockFormat.encode(ID, BlockParts.of(new byte[][] {{1}, {}, {}})));
-    assertRefused(Reason.DAMAGED, () -> files.parts(BLOCK, 0, 1).slices());
+    assertRefused(Reason.DAMAGED, () -> files.parts(BLOCK, 3, 0, 1).orElseThrow().slices());
   }
 
   @Test

@@ -11,7 +11,7 @@ public final class NewerBlocks {
   /// The same block with a later format version, and a sound checksum.
   public static byte[] from(byte[] block, int groups) {
     var newer = ByteBuffer.wrap(block.clone()).order(ByteOrder.LITTLE_ENDIAN);
-    newer.putInt(4, 3);
+    newer.putInt(4, 4);
     int checksumAt = BlockFormat.headerBytes(groups) - 4;
     return newer.putInt(checksumAt, Checksum.of(newer.array(), 0, checksumAt)).array();
   }

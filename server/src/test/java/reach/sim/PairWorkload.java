@@ -309,9 +309,11 @@ final class PairWorkload implements Invariant {
     var header = ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN);
     int count = header.getInt(24);
     var parts = new ArrayList<byte[]>();
-    for (int part = 0, start = 32 + 8 * count; part < count; part++) {
+    boolean isInPieces = header.getInt(4) == 3;
+    int slices = isInPieces ? count - 1 : written.groups();
+    for (int part = 0, start = (isInPieces ? 48 : 32) + 8 * count; part < count; part++) {
       int end = header.getInt(28 + 8 * part);
-      parts.add(part < written.groups() ? part : 0, Arrays.copyOfRange(block, start, end));
+      parts.add(part < slices ? part : 0, Arrays.copyOfRange(block, start, end));
       start = end;
     }
     return SliceFormat.join(parts);

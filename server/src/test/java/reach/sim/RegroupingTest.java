@@ -27,13 +27,14 @@ import reach.manifest.Layout;
 import reach.runtime.Versioned;
 import reach.shard.ExportServer;
 import reach.sim.Cluster.Shape;
+import reach.sketch.SketchSpec;
 import reach.wire.FormatLevel;
 
 /// The number of groups changes under a [PairWorkload]. The options of [SimulationTest] apply, and
 /// `-Dsim.regrouping.seeds=300` runs more seeds.
 class RegroupingTest {
   /// n0-n2 vote, n0-n4 keep blocks, and n2-n7 keep two groups, in four racks.
-  private static final Shape TWO_GROUPS = new Shape(8, 3, 5, 6, 2, 2, 4);
+  static final Shape TWO_GROUPS = new Shape(8, 3, 5, 6, 2, 2, 4);
 
   private static final Shape FOUR_GROUPS = new Shape(8, 3, 7, 6, 2, 4, 4);
 
@@ -42,7 +43,7 @@ class RegroupingTest {
     FormatLevel.learn(FormatLevel.THIRD);
   }
 
-  private static void play(Shape shape, BiConsumer<Cluster, PairWorkload> script) {
+  static void play(Shape shape, BiConsumer<Cluster, PairWorkload> script) {
     Cluster.simulate(
         Long.getLong("sim.first", 1), shape, PlantedBug.NONE, cluster -> play(cluster, script));
   }
@@ -50,7 +51,8 @@ class RegroupingTest {
   private static void play(Cluster cluster, BiConsumer<Cluster, PairWorkload> script) {
     var workload = new PairWorkload(cluster);
     cluster.raft.era = 1;
-    cluster.raft.commit(new Command.Found("history " + cluster.world.random.nextLong()));
+    String history = "history " + cluster.world.random.nextLong();
+    cluster.raft.commit(new Command.Found(history, SketchSpec.DEFAULT, FormatLevel.current()));
     cluster.awaitHealthy();
     workload.start();
     cluster.passSeconds(15);
@@ -62,7 +64,7 @@ class RegroupingTest {
     return cluster.raft.truth.layout().sets();
   }
 
-  private static void regroup(Cluster cluster, int groups) {
+  static void regroup(Cluster cluster, int groups) {
     cluster.await("the start", () -> begins(cluster, groups));
     awaitSwitch(cluster, groups);
   }
@@ -72,7 +74,7 @@ class RegroupingTest {
     return true;
   }
 
-  private static void awaitSwitch(Cluster cluster, int groups) {
+  static void awaitSwitch(Cluster cluster, int groups) {
     cluster.await(
         groups + " groups",
         () -> {
@@ -81,7 +83,7 @@ class RegroupingTest {
         });
   }
 
-  private static void awaitBuilder(Cluster cluster) {
+  static void awaitBuilder(Cluster cluster) {
     cluster.await("a builder", Duration.ofMillis(20), () -> builder(cluster).isPresent());
   }
 
@@ -92,7 +94,7 @@ class RegroupingTest {
   }
 
   /// Waits until one set is left, no disk has a folder of another, and the log is short again.
-  private static void awaitTidiness(Cluster cluster) {
+  static void awaitTidiness(Cluster cluster) {
     cluster.await("one set", () -> sets(cluster).all().size() == 1);
     cluster.await(
         "the deletion of unused folders",

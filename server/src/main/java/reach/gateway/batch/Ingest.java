@@ -52,6 +52,7 @@ import reach.gateway.http.Limits;
 import reach.gateway.http.Problem;
 import reach.gateway.http.Reply;
 import reach.log.BlockParts;
+import reach.log.BlockSlicing;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeSummary;
@@ -98,6 +99,7 @@ public final class Ingest {
   private final BatchGate gate;
   private final RemovalRoom removals;
   private final Sharding sharding;
+  private final BlockSlicing slicing;
   private final ChangeIds loads;
   private final LoadPrefixes loadPrefixes;
   private final ClusterName cluster;
@@ -130,6 +132,7 @@ public final class Ingest {
     live = new SendWindow(backend.manifest(), SendWindow.Traffic.LIVE, Role.GATEWAY);
     bulk = new SendWindow(backend.manifest(), SendWindow.Traffic.BULK, Role.GATEWAY);
     sharding = config.sharding();
+    slicing = new BlockSlicing(backend.manifest(), sharding);
     loads = ChangeIds.ofLoads(cluster);
     loadPrefixes = new LoadPrefixes(backend.manifest(), cluster);
     scratch = config.scratch();
@@ -351,7 +354,7 @@ public final class Ingest {
       }
       ChangeRequest request = idempotency.request(null, batch.kinds()).with(use);
       return new Sliced(
-          BlockParts.of(pairs.slices(sharding)), request, rows.get(), day, batch.prefixes());
+          slicing.of(SliceFormat.write(), pairs, LIVE), request, rows.get(), day, batch.prefixes());
     }
   }
 
@@ -410,7 +413,7 @@ public final class Ingest {
         .check("the load");
     byte[] shared = SliceFormat.write(new Change.Declare(load, segments.toArray()));
     return new Sliced(
-        new BlockParts(shared, pairs.slices(sharding, load)),
+        slicing.of(shared, pairs, load),
         idempotency
             .request(
                 new ChangeRequest.Stage(
