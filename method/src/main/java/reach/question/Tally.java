@@ -99,6 +99,11 @@ public final class Tally {
       }
     }
 
+    /// About what its entries take so far.
+    public int bytes() {
+      return out.size();
+    }
+
     public Tally build() {
       return build(0);
     }

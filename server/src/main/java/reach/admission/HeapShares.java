@@ -19,8 +19,8 @@ public final class HeapShares {
   public static final AtomicLong PRICE_BYTES = new AtomicLong();
 
   /// All requests, their answers and the work on them. With the default heap it holds the longest
-  /// plan together with the most that a plan may work with. The households of a shard role on the
-  /// same node come out of it, and so do the prices.
+  /// plan together with the most that a plan may work with. The tables of a shard role on the same
+  /// node come out of it, and so do the prices.
   public static final MemoryPool REQUESTS =
       new MemoryPool(HeapShares::requestBytes, WorkLimit.MAX_BYTES);
 
@@ -32,6 +32,6 @@ public final class HeapShares {
 
   static long requestBytes() {
     return Math.max(
-        HEAP_BYTES / 8, MOST_REQUEST_BYTES - SharedHeap.householdBytes() - PRICE_BYTES.get());
+        HEAP_BYTES / 8, MOST_REQUEST_BYTES - SharedHeap.tableBytes() - PRICE_BYTES.get());
   }
 }

@@ -25,7 +25,7 @@ class HeapSharesTest {
     try (Store store = LsmStore.open(dir, "test/0")) {
       long before = HeapShares.requestBytes();
       store.apply(List.of(batch.slices(new Sharding(1, 1))[0]));
-      assertThat(before - HeapShares.requestBytes()).isGreaterThanOrEqualTo(26L * HOUSEHOLDS);
+      assertThat(before - HeapShares.requestBytes()).isBetween(23L * HOUSEHOLDS, 27L * HOUSEHOLDS);
     }
   }
 }

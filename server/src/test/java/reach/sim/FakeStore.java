@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.manifest.Skip;
@@ -20,6 +21,7 @@ import reach.question.GroupCall;
 import reach.question.Step;
 import reach.question.Tally;
 import reach.runtime.Disk;
+import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.store.DayDigest;
 import reach.store.Scrub;
@@ -367,7 +369,7 @@ class FakeStore implements Store {
   }
 
   @Override
-  public Households erased(long snapshot) {
+  public Households erased(long snapshot, Predicate<Household> wanted) {
     throw new UnsupportedOperationException("only a real store is backed up");
   }
 

@@ -2,6 +2,7 @@ package reach.store;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import reach.question.Tally;
 
@@ -60,8 +61,8 @@ public interface SnapshotReader extends AutoCloseable {
   /// @param after 0, which gives the sizes, or else no older than the horizon
   Tally sums(long after);
 
-  /// The same, but it calls `checkpoint` as it goes, and ends if that throws.
-  default Tally sums(long after, Runnable checkpoint) {
+  /// The same, but it tells `checkpoint` the tally's bytes as they grow, and ends if that throws.
+  default Tally sums(long after, IntConsumer checkpoint) {
     return sums(after);
   }
 

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import reach.base.Deadline;
 import reach.question.Question;
 import reach.question.Step;
 import reach.question.Tally;
+import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.store.details.DetailReader;
 
@@ -158,7 +160,12 @@ public interface Store extends AutoCloseable {
   }
 
   /// The households that were erased at or before a snapshot that can be read.
-  Households erased(long snapshot) throws IOException;
+  default Households erased(long snapshot) throws IOException {
+    return erased(snapshot, _ -> true);
+  }
+
+  /// Those of them that are wanted. It takes no memory for the others.
+  Households erased(long snapshot, Predicate<Household> wanted) throws IOException;
 
   /// A page of a snapshot that [#read] accepts, for a group of another sharding.
   default Export.Page export(Export asked) throws IOException {

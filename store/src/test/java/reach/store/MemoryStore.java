@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -309,9 +310,17 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public synchronized Households erased(long snapshot) {
+  public Households erased(long snapshot) {
+    return erased(snapshot, _ -> true);
+  }
+
+  @Override
+  public synchronized Households erased(long snapshot, Predicate<Household> wanted) {
     return Households.of(
-        erasedAt.keySet().stream().filter(each -> erasedAt.get(each) <= snapshot).toList());
+        erasedAt.keySet().stream()
+            .filter(each -> erasedAt.get(each) <= snapshot)
+            .filter(wanted)
+            .toList());
   }
 
   /// It never purges.

@@ -41,19 +41,17 @@ record Exporter(LsmStore store, SnapshotReader reader) {
 
   /// They go by position, since replicas may list them in different orders.
   private Page erasures(Export asked) throws IOException {
-    Households all = store.erased(reader.snapshot());
     int first = asked.cursor().bucket();
-    int end = endBucket(first, all.size(), asked.records());
-    int[] taken =
-        IntStream.range(0, all.size())
-            .filter(at -> HouseholdNumbers.bucketAt(all.positions()[at]) >= first)
-            .filter(at -> HouseholdNumbers.bucketAt(all.positions()[at]) < end)
-            .filter(at -> asked.takesHousehold(all.placements()[at]))
-            .toArray();
+    int end = endBucket(first, store.erasedAt(reader.snapshot()).count(), asked.records());
+    Households taken =
+        store.erased(
+            reader.snapshot(),
+            each ->
+                HouseholdNumbers.bucketAt(each.position()) >= first
+                    && HouseholdNumbers.bucketAt(each.position()) < end
+                    && asked.takesHousehold(each.placement()));
     return new Page(
-        taken.length == 0
-            ? SliceFormat.write()
-            : SliceFormat.write(new Change.Erase(all.select(taken))),
+        taken.size() == 0 ? SliceFormat.write() : SliceFormat.write(new Change.Erase(taken)),
         end < BUCKETS ? new Cursor(Stage.ERASURES, 0, end, 0) : Cursor.startOf(Stage.PAIRS));
   }
 
@@ -138,8 +136,12 @@ record Exporter(LsmStore store, SnapshotReader reader) {
     Hasher64 hasher = Hashing.xxh3_64();
     long[] sum = {reader.population() * hasher.hashLongToLong(-1)};
     reader.sums(0).forEach((segment, size) -> sum[0] += size * hasher.hashLongToLong(segment));
-    store.erased(reader.snapshot()).stream()
-        .forEach(each -> sum[0] += hasher.hashLongLongToLong(each.position(), each.placement()));
+    sum[0] +=
+        store
+            .erasedAt(reader.snapshot())
+            .mapToLong(
+                each -> hasher.hashLongLongToLong(reader.position(each), reader.placement(each)))
+            .sum();
     try (DetailReader details = store.details(reader.snapshot())) {
       for (Detail detail : Detail.values()) {
         details.forEach(

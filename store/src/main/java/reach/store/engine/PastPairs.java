@@ -3,10 +3,10 @@ package reach.store.engine;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
-import org.roaringbitmap.RoaringBitmap;
 import reach.question.Question;
 import reach.store.HouseholdNumbers;
 import reach.store.SnapshotReader;
+import reach.store.table.NumberSet;
 
 /// Answers a [Question.PastPairs].
 final class PastPairs {
@@ -18,7 +18,7 @@ final class PastPairs {
     require(asked.earlier() <= snapshot, "past pairs must be those of an earlier snapshot");
     // Households keep their numbers only while a reader is open.
     try (SnapshotReader reader = store.read(asked.earlier())) {
-      RoaringBitmap erased = RoaringBitmap.bitmapOfUnordered(store.erasedAt(snapshot).toArray());
+      var erased = new NumberSet(store.erasedAt(snapshot));
       var pairs = new PairsByDay(reader, household -> !erased.contains(household));
       store.readDays(
           asked.earlier(),

@@ -99,6 +99,11 @@ final class Buckets {
     return firstWords[count];
   }
 
+  /// One more than the highest index, at least.
+  int indexes() {
+    return words() * Long.SIZE;
+  }
+
   long bytes() {
     return (long) Integer.BYTES * (shifts.length + firstWords.length) + chosen.size() / Byte.SIZE;
   }

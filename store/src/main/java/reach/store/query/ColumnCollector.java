@@ -10,6 +10,7 @@ import reach.sketch.Sketch;
 /// Builds a sketch from lists. Once that is over its weight, it only goes on weighing.
 final class ColumnCollector implements Scanner.ListVisitor {
   private final int maxWeight;
+  private final QueryMemory.Account memory;
   private final int[] lengths;
   private final HouseholdSet seen;
 
@@ -20,7 +21,8 @@ final class ColumnCollector implements Scanner.ListVisitor {
 
   private long pairs;
 
-  ColumnCollector(int columns, Buckets buckets, int maxWeight) {
+  ColumnCollector(int columns, Buckets buckets, int maxWeight, QueryMemory.Account memory) {
+    this.memory = memory;
     this.maxWeight = maxWeight;
     lengths = new int[columns];
     seen = new HouseholdSet(buckets);
@@ -33,6 +35,7 @@ final class ColumnCollector implements Scanner.ListVisitor {
     }
     pairs += to - from;
     if (pairs <= maxWeight) {
+      memory.keep((long) Footprints.BYTES_A_WEIGHT * (to - from));
       lengths[place] += to - from;
       pieces.add(Arrays.copyOfRange(piece, from, to));
       owners.add(place);
@@ -49,6 +52,7 @@ final class ColumnCollector implements Scanner.ListVisitor {
   }
 
   int[] households() {
+    memory.keep(Footprints.BYTES_A_WEIGHT * Sketch.weightOf(0, seen.size()));
     return seen.toArray();
   }
 

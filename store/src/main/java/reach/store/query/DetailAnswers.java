@@ -17,6 +17,8 @@ import reach.store.details.DetailReader;
 final class DetailAnswers {
   private static final int NAMES_BETWEEN_CHECKPOINTS = 1 << 16;
 
+  private static final int PRICE_BYTES = 3;
+
   private DetailAnswers() {}
 
   /// A column for each detail, of the listed segments that this group keeps.
@@ -36,34 +38,40 @@ final class DetailAnswers {
     }
   }
 
-  static Tally prices(Question.PricesIn question, Store store, long snapshot) {
+  static Tally prices(Question.PricesIn question, Store store, Scanner scanner) {
     var tally = new Tally.Builder();
-    try (DetailReader details = store.details(snapshot)) {
+    try (DetailReader details = store.details(scanner.reader.snapshot())) {
       details.forEach(
           Detail.CPM,
           question.from(),
           question.to() - 1,
-          (segment, bytes, offset, length) ->
-              tally.add(
-                  segment,
-                  1 + Detail.thousandthsIn(Arrays.copyOfRange(bytes, offset, offset + length))));
+          (segment, bytes, offset, length) -> {
+            scanner.memory.keep(Footprints.COPIES_OF_A_TALLY * PRICE_BYTES);
+            tally.add(
+                segment,
+                1 + Detail.thousandthsIn(Arrays.copyOfRange(bytes, offset, offset + length)));
+          });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return tally.build();
   }
 
-  static List<RoaringBitmap> match(
-      Question.NamesWith question, Store store, long snapshot, Runnable checkpoint) {
+  static List<RoaringBitmap> match(Question.NamesWith question, Store store, Scanner scanner) {
     var sieve = new WordSieve(question.words(), question.normalized());
     int[] seen = {0};
-    try (DetailReader details = store.details(snapshot)) {
+    try (DetailReader details = store.details(scanner.reader.snapshot())) {
       details.forEach(
           Detail.NAME,
           (segment, bytes, offset, length) -> {
             sieve.offer(segment / question.groups(), bytes, offset, length);
             if (++seen[0] % NAMES_BETWEEN_CHECKPOINTS == 0) {
-              checkpoint.run();
+              scanner.checkpoint();
+              scanner.memory.keep(
+                  (long) Footprints.COPIES_OF_A_TALLY
+                      * question.words().size()
+                      * NAMES_BETWEEN_CHECKPOINTS
+                      / Byte.SIZE);
             }
           });
     } catch (IOException e) {

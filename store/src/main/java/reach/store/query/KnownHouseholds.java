@@ -70,9 +70,7 @@ final class KnownHouseholds {
       return List.of();
     }
     try {
-      return store.erased(reader.snapshot()).stream()
-          .filter(new HashSet<>(pairless)::contains)
-          .toList();
+      return store.erased(reader.snapshot(), new HashSet<>(pairless)::contains).stream().toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

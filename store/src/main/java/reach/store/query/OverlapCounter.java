@@ -27,7 +27,7 @@ final class OverlapCounter {
     if (Costs.rowsAreCheaper(scanner, members, segments, 1)) {
       counter.readRows(segments, members, scanner);
     } else {
-      counter.readLists(segments, members, scanner);
+      scanner.inParts(members, segments, part -> counter.readLists(segments, part, scanner));
     }
     // Until now, each household counts under its own depth alone.
     for (int depth = MAX_DEPTH - 1; depth >= 1; depth--) {
@@ -53,7 +53,7 @@ final class OverlapCounter {
 
   private void readLists(int[] segments, HouseholdSet members, Scanner scanner) {
     // For each household, the place of its first segment above its depth so far.
-    char[] seen = new char[members.buckets.words() * Long.SIZE];
+    char[] seen = new char[members.buckets.indexes()];
     scanner.lists(
         segments,
         members,

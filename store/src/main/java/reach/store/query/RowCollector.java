@@ -8,6 +8,7 @@ import reach.sketch.Sketch;
 final class RowCollector implements Scanner.RowVisitor {
   private final int cap;
   private final int maxWeight;
+  private final QueryMemory.Account memory;
 
   private final IntArrayList households = new IntArrayList();
   private final IntArrayList degrees = new IntArrayList();
@@ -16,7 +17,8 @@ final class RowCollector implements Scanner.RowVisitor {
   private long seen;
   private long pairs;
 
-  RowCollector(int cap, int maxWeight) {
+  RowCollector(int cap, int maxWeight, QueryMemory.Account memory) {
+    this.memory = memory;
     this.cap = cap;
     this.maxWeight = maxWeight;
   }
@@ -28,6 +30,7 @@ final class RowCollector implements Scanner.RowVisitor {
       seen++;
       pairs += length;
       if (weight() <= maxWeight) {
+        memory.keep(Footprints.BYTES_A_WEIGHT * Sketch.weightOf(length, 1));
         households.add(household);
         degrees.add(degree);
         labels.addElements(labels.size(), row, 0, length);

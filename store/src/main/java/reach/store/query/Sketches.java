@@ -76,6 +76,7 @@ final class Sketches {
     }
     if (question.segments() instanceof Segments.Pool pool
         && Costs.SEGMENT * pool.numbers().getCardinality() < Costs.ofRows(scanner, members, 1)) {
+      scanner.memory.use(Footprints.BYTES_A_SEGMENT * pool.numbers().getLongCardinality());
       int[] segments = pool.numbers().toArray();
       if (!Costs.rowsAreCheaper(scanner, members, segments, 1)) {
         ColumnCollector lists = readLists(members, segments, most);
@@ -104,8 +105,8 @@ final class Sketches {
     for (int block = last - 1; block >= 0; block--) {
       Arrays.fill(ofPick, 0, guide.ends()[block], (byte) block);
     }
-    byte[] blocks = new byte[members.buckets.words() * Long.SIZE];
-    Arrays.fill(blocks, last);
+    scanner.memory.use(members.buckets.indexes());
+    var blocks = new LeastBytes(members.buckets.indexes(), last);
     if (Costs.rowsAreCheaper(scanner, members, picks, 1)) {
       scanner.rows(
           members,
@@ -114,7 +115,7 @@ final class Sketches {
           (household, places, count) -> {
             int index = members.buckets.indexOf(household);
             for (int i = 0; i < count; i++) {
-              blocks[index] = (byte) Math.min(blocks[index], ofPick[places[i]]);
+              blocks.offer(index, ofPick[places[i]]);
             }
           });
     } else {
@@ -123,11 +124,11 @@ final class Sketches {
           members,
           (place, indexes, from, to) -> {
             for (int i = from; i < to; i++) {
-              blocks[indexes[i]] = (byte) Math.min(blocks[indexes[i]], ofPick[place]);
+              blocks.offer(indexes[i], ofPick[place]);
             }
           });
     }
-    return household -> blocks[members.buckets.indexOf(household)];
+    return household -> blocks.at(members.buckets.indexOf(household));
   }
 
   private void keepChosen(
@@ -170,8 +171,10 @@ final class Sketches {
           scanner.checkpoint();
           int[] found = reader.degrees(numbers);
           for (int i = 0; i < numbers.length; i++) {
-            weight[0] += found[i] == 0 ? 0 : Sketch.weightOf(found[i] <= cap ? found[i] : 0, 1);
+            long own = found[i] == 0 ? 0 : Sketch.weightOf(found[i] <= cap ? found[i] : 0, 1);
+            weight[0] += own;
             if (found[i] > 0 && weight[0] <= most) {
+              scanner.memory.keep(Footprints.BYTES_A_WEIGHT * own);
               households.add(numbers[i]);
               degrees.add(found[i]);
             }
@@ -226,7 +229,7 @@ final class Sketches {
       HouseholdSet members, Segments segments, int cap, int most, Marker marker) {
     // A group that has no member need not prepare to look for many segments.
     RowFilter filter = RowFilter.of(members.size() == 0 ? new Segments.All() : segments);
-    RowCollector rows = new RowCollector(cap, most);
+    RowCollector rows = new RowCollector(cap, most, scanner.memory);
     scanner.rows(members, filter, Math.min(cap, most), rows);
     return rows.weight() > most
         ? new Sketch.Oversized(rows.weight())
@@ -234,7 +237,8 @@ final class Sketches {
   }
 
   private ColumnCollector readLists(HouseholdSet members, int[] segments, int maxWeight) {
-    ColumnCollector lists = new ColumnCollector(segments.length, members.buckets, maxWeight);
+    ColumnCollector lists =
+        new ColumnCollector(segments.length, members.buckets, maxWeight, scanner.memory);
     scanner.lists(segments, members, lists);
     return lists;
   }

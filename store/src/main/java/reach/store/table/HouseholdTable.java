@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.sketch.Households;
@@ -21,7 +22,7 @@ import reach.store.record.Longs;
 import reach.store.record.Records;
 
 /// Every household that a group has seen and not forgotten: its [number][HouseholdNumbers],
-/// fingerprint and degree, and whether it is erased. That takes about 26 bytes each.
+/// fingerprint and degree, and whether it is erased. That takes 23 to 27 bytes each, in [Pages].
 ///
 /// Readers take no lock. A grown array is published only when it is complete, and a number that is
 /// being given or freed has no pair at any snapshot that can be read.
@@ -31,15 +32,22 @@ public final class HouseholdTable {
   private static final int ORDINALS = (1 << ORDINAL_BITS) - 1;
   private static final long ERASED = Long.MIN_VALUE;
 
-  /// Two longs a household: its position and [#ERASED]; then its placement and its degree.
-  private final long[][] buckets = new long[BUCKETS][2];
+  /// The households of one page.
+  private static final int PAGE = Pages.BYTES / (2 * Long.BYTES);
 
-  /// Linear probing by position. An entry is 10 low bits of the position, and the ordinal plus one.
-  private final int[][] indexes = new int[BUCKETS][2];
+  private static final int PAGE_BITS = Integer.numberOfTrailingZeros(PAGE);
 
-  /// Each index's length, for the thread that applies. Reading it from the index would be a cache
-  /// miss that the look-up's own must wait for.
-  private final int[] indexLengths = new int[BUCKETS];
+  /// What a bucket takes while it is empty.
+  private static final int BUCKET_BYTES = 224;
+
+  /// By bucket and page, two longs a household: its position and [#ERASED]; then its placement and
+  /// its degree. Only a bucket's last page may be short.
+  private final long[][][] buckets = new long[BUCKETS][1][2];
+
+  private final BucketIndex[] indexes = new BucketIndex[BUCKETS];
+
+  /// Of the pages and indexes. Only the thread that applies changes it.
+  private final AtomicLong bytes = new AtomicLong((long) BUCKETS * BUCKET_BYTES);
 
   private final AtomicIntegerArray filled = new AtomicIntegerArray(BUCKETS);
 
@@ -59,7 +67,7 @@ public final class HouseholdTable {
   /// In the order of their erasure.
   private final IntArrayList erased = new IntArrayList();
 
-  /// What the thread that applies is about to read: buckets, and a place in an array of each.
+  /// What the thread that applies is about to read: buckets, and a slot or an ordinal of each.
   private final int[] stagedBuckets = new int[STAGE];
 
   private final int[] stagedPlaces = new int[STAGE];
@@ -74,7 +82,7 @@ public final class HouseholdTable {
   HouseholdTable(int firstBucket, int endBucket) {
     this.firstBucket = firstBucket;
     this.endBucket = endBucket;
-    Arrays.setAll(indexLengths, bucket -> indexes[bucket].length);
+    Arrays.setAll(indexes, _ -> new BucketIndex(BucketIndex.lengthFor(0)));
     Arrays.setAll(free, _ -> new BitSet());
     Arrays.setAll(flagged, _ -> new BitSet());
   }
@@ -98,6 +106,11 @@ public final class HouseholdTable {
     return total.get();
   }
 
+  /// The heap that it takes. A number has a bit for being free, and one for being flagged.
+  synchronized long bytes() {
+    return bytes.get() + numbers() / 4 + (long) Integer.BYTES * erased.elements().length;
+  }
+
   public int numbersIn(int bucket) {
     return filled.get(bucket);
   }
@@ -106,15 +119,15 @@ public final class HouseholdTable {
   public int find(long position, int placement) {
     int bucket = bucketAt(position);
     int count = filled.get(bucket);
-    int[] index = indexes[bucket];
-    long[] entries = buckets[bucket];
-    int at = homeOf(position, index.length);
-    for (int entry; (entry = index[at]) != 0; at = (at + 1) & (index.length - 1)) {
-      int ordinal = (entry ^ tagOf(position)) - 1;
-      if (ordinal < count
-          && (entries[2 * ordinal] & ~ERASED) == position
-          && (int) (entries[2 * ordinal + 1] >>> 32) == placement) {
-        return HouseholdNumbers.of(bucket, ordinal);
+    BucketIndex index = indexes[bucket];
+    int slot = index.homeOf(position);
+    for (int content; (content = index.at(slot)) != 0; slot = index.next(slot)) {
+      int ordinal = BucketIndex.ordinalIn(content, position);
+      if (ordinal < count) {
+        int number = HouseholdNumbers.of(bucket, ordinal);
+        if (position(number) == position && placement(number) == placement) {
+          return number;
+        }
       }
     }
     return ABSENT;
@@ -128,29 +141,38 @@ public final class HouseholdTable {
     int count = to - from;
     for (int i = 0; i < count; i++) {
       stagedBuckets[i] = bucketAt(positions[from + i]);
-      stagedPlaces[i] = homeOf(positions[from + i], indexLengths[stagedBuckets[i]]);
+      stagedPlaces[i] = indexes[stagedBuckets[i]].homeOf(positions[from + i]);
     }
     warmIndexes(count);
     for (int i = 0; i < count; i++) {
       numbers[i] = likelyNumber(positions[from + i]);
-      stage(i, numbers[i], 0);
+      stage(i, numbers[i]);
     }
     warmEntries(count);
     for (int i = 0; i < count; i++) {
-      long[] entries = buckets[stagedBuckets[i]];
-      long second = entries[stagedPlaces[i] + 1];
+      long[] entries = pageOf(numbers[i]);
+      int place = placeOf(numbers[i]);
+      long second = entries[place + 1];
       boolean found =
-          entries[stagedPlaces[i]] == positions[from + i]
+          entries[place] == positions[from + i]
               && (int) (second >>> 32) == households.placements()[from + i]
               && (int) second != 0;
       numbers[i] = found ? numbers[i] : ABSENT;
     }
   }
 
-  /// @param word which of the household's two longs
-  private void stage(int at, int number, int word) {
+  private long[] pageOf(int number) {
+    return buckets[bucket(number)][ordinal(number) >>> PAGE_BITS];
+  }
+
+  /// Where a household's first long is in its page.
+  private static int placeOf(int number) {
+    return 2 * (number & (PAGE - 1));
+  }
+
+  private void stage(int at, int number) {
     stagedBuckets[at] = bucket(number);
-    stagedPlaces[at] = 2 * ordinal(number) + word;
+    stagedPlaces[at] = ordinal(number);
   }
 
   /// The processor overlaps only as many misses as fit its window of instructions, so this loop
@@ -158,7 +180,7 @@ public final class HouseholdTable {
   private void warmIndexes(int count) {
     int sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += indexes[stagedBuckets[i]][stagedPlaces[i]];
+      sum += indexes[stagedBuckets[i]].at(stagedPlaces[i]);
     }
     touched += sum;
   }
@@ -166,18 +188,19 @@ public final class HouseholdTable {
   private void warmEntries(int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += buckets[stagedBuckets[i]][stagedPlaces[i]];
+      sum += buckets[stagedBuckets[i]][stagedPlaces[i] >>> PAGE_BITS][placeOf(stagedPlaces[i])];
     }
     touched += (int) sum;
   }
 
   /// Goes by the index alone, and gives 0 if it has no match.
   private int likelyNumber(long position) {
-    int[] index = indexes[bucketAt(position)];
-    int at = homeOf(position, index.length);
-    for (; index[at] != 0; at = (at + 1) & (index.length - 1)) {
-      if ((index[at] ^ tagOf(position)) <= ORDINALS) {
-        return HouseholdNumbers.of(bucketAt(position), ordinal(index[at]) - 1);
+    BucketIndex index = indexes[bucketAt(position)];
+    int slot = index.homeOf(position);
+    for (int content; (content = index.at(slot)) != 0; slot = index.next(slot)) {
+      int ordinal = BucketIndex.ordinalIn(content, position);
+      if (ordinal < ORDINALS) {
+        return HouseholdNumbers.of(bucketAt(position), ordinal);
       }
     }
     return 0;
@@ -218,15 +241,21 @@ public final class HouseholdTable {
   }
 
   private void fill(int bucket, int ordinal, long position, int placement) {
-    buckets[bucket][2 * ordinal] = position;
-    buckets[bucket][2 * ordinal + 1] = (long) placement << 32;
-    insert(indexes[bucket], position, ordinal);
+    write(HouseholdNumbers.of(bucket, ordinal), position, (long) placement << 32);
+    indexes[bucket].insert(position, ordinal);
+  }
+
+  private void write(int number, long first, long second) {
+    pageOf(number)[placeOf(number)] = first;
+    pageOf(number)[placeOf(number) + 1] = second;
   }
 
   /// A free number looks erased, and has a position that no look-up in its bucket can ask for.
   private void vacate(int bucket, int ordinal) {
-    buckets[bucket][2 * ordinal] = (HouseholdNumbers.startOf(bucket ^ 1) + 1) | ERASED;
-    buckets[bucket][2 * ordinal + 1] = 0;
+    write(
+        HouseholdNumbers.of(bucket, ordinal),
+        (HouseholdNumbers.startOf(bucket ^ 1) + 1) | ERASED,
+        0);
     free[bucket].set(ordinal);
     lowestFree[bucket] = 0;
     freeCount.incrementAndGet();
@@ -238,27 +267,43 @@ public final class HouseholdTable {
     if (ordinal == ORDINALS) {
       throw new Refusal(Reason.TOO_LARGE, "a shard group holds too many households");
     }
-    if (2 * ordinal == buckets[bucket].length) {
-      long[] entries = Arrays.copyOf(buckets[bucket], 2 * (ordinal + ordinal / 4 + 4));
-      VarHandle.releaseFence();
-      buckets[bucket] = entries;
+    long[][] pages = buckets[bucket];
+    int page = ordinal >>> PAGE_BITS;
+    if (page == pages.length || placeOf(ordinal) == pages[page].length) {
+      grow(bucket, ordinal);
     }
-    if (5 * (ordinal + 1) > 3 * indexLengths[bucket]) {
-      reindex(bucket, 2 * indexLengths[bucket]);
+    if (!indexes[bucket].hasRoomFor(ordinal + 1)) {
+      reindex(bucket, BucketIndex.lengthFor(ordinal + 1));
     }
     return ordinal;
   }
 
+  /// Makes room for an eighth more, as far as the page of this ordinal has it.
+  private void grow(int bucket, int ordinal) {
+    int page = ordinal >>> PAGE_BITS;
+    long[][] pages = Arrays.copyOf(buckets[bucket], page + 1);
+    int held = placeOf(ordinal);
+    int length = Math.min(2 * PAGE, held + 2 * (ordinal / 8 + 4));
+    pages[page] = held == 0 ? new long[length] : Arrays.copyOf(pages[page], length);
+    VarHandle.releaseFence();
+    buckets[bucket] = pages;
+    bytes.addAndGet(bytesOfPage(length) - (held == 0 ? 0 : bytesOfPage(held)));
+  }
+
+  private static long bytesOfPage(int length) {
+    return Pages.heapBytes((long) Long.BYTES * length);
+  }
+
   private void reindex(int bucket, int length) {
-    int[] index = new int[length];
+    var index = new BucketIndex(length);
     for (int ordinal = 0; ordinal < filled.getPlain(bucket); ordinal++) {
       if (!free[bucket].get(ordinal)) {
-        insert(index, buckets[bucket][2 * ordinal] & ~ERASED, ordinal);
+        index.insert(position(HouseholdNumbers.of(bucket, ordinal)), ordinal);
       }
     }
+    bytes.addAndGet(index.bytes() - indexes[bucket].bytes());
     VarHandle.releaseFence();
     indexes[bucket] = index;
-    indexLengths[bucket] = length;
   }
 
   /// Flags just those that have no pair and are not erased. Flags are only for the thread that
@@ -304,7 +349,7 @@ public final class HouseholdTable {
           vacate(bucket, ordinal);
         }
         ordinals.clear();
-        reindex(bucket, indexLengths[bucket]);
+        reindex(bucket, indexes[bucket].length());
       }
     }
   }
@@ -337,29 +382,32 @@ public final class HouseholdTable {
   }
 
   public long position(int number) {
-    return buckets[bucket(number)][2 * ordinal(number)] & ~ERASED;
+    return pageOf(number)[placeOf(number)] & ~ERASED;
   }
 
   public int placement(int number) {
-    return (int) (buckets[bucket(number)][2 * ordinal(number) + 1] >>> 32);
+    return (int) (pageOf(number)[placeOf(number) + 1] >>> 32);
   }
 
   /// The newest degree. Other threads than the one that applies read it through [Tables].
   public int degree(int number) {
-    return (int) buckets[bucket(number)][2 * ordinal(number) + 1];
+    return (int) pageOf(number)[placeOf(number) + 1];
   }
 
   /// Fills an array with the [#degree]s of consecutive numbers of one bucket.
   void copyDegrees(int first, int[] out) {
-    long[] entries = buckets[bucket(first)];
-    for (int i = 0, at = 2 * ordinal(first) + 1; i < out.length; i++, at += 2) {
-      out[i] = (int) entries[at];
+    for (int i = 0; i < out.length; ) {
+      long[] entries = pageOf(first + i);
+      int at = placeOf(first + i);
+      for (int end = Math.min(out.length, i + PAGE - at / 2); i < end; i++, at += 2) {
+        out[i] = (int) entries[at + 1];
+      }
     }
   }
 
   /// Only for the thread that applies.
   public boolean isErased(int number) {
-    return buckets[bucket(number)][2 * ordinal(number)] < 0;
+    return pageOf(number)[placeOf(number)] < 0;
   }
 
   /// Drops the records of lists whose households are erased. Only for the thread that applies.
@@ -371,7 +419,7 @@ public final class HouseholdTable {
     for (int start = 0; start < lists.size; start += STAGE) {
       int end = Math.min(lists.size, start + STAGE);
       for (int i = start; i < end; i++) {
-        stage(i - start, Records.minor(lists.values[i]), 0);
+        stage(i - start, Records.minor(lists.values[i]));
       }
       warmEntries(end - start);
       for (int i = start; i < end; i++) {
@@ -385,22 +433,23 @@ public final class HouseholdTable {
   public synchronized void markErased(int[] numbers) {
     for (int number : numbers) {
       if (keeps(bucket(number))) {
-        buckets[bucket(number)][2 * ordinal(number)] |= ERASED;
+        pageOf(number)[placeOf(number)] |= ERASED;
       }
       erased.add(number);
     }
   }
 
   /// The numbers of the first households to be erased.
-  public synchronized int[] firstErased(int count) {
-    return Arrays.copyOf(erased.elements(), count);
+  public synchronized IntStream firstErased(int count) {
+    // The list only grows at its end, so it needs no copy.
+    return Arrays.stream(erased.elements(), 0, count);
   }
 
   /// Adds to a degree, and returns how many more households have a pair.
   int addDegree(int number, int change) {
-    long[] entries = buckets[bucket(number)];
-    int before = (int) entries[2 * ordinal(number) + 1];
-    entries[2 * ordinal(number) + 1] += change;
+    long[] entries = pageOf(number);
+    int before = (int) entries[placeOf(number) + 1];
+    entries[placeOf(number) + 1] += change;
     return Integer.signum(before + change) - Integer.signum(before);
   }
 
@@ -410,7 +459,7 @@ public final class HouseholdTable {
     for (int start = 0; start < rows.length; start += STAGE) {
       int end = Math.min(rows.length, start + STAGE);
       for (int i = start; i < end; i++) {
-        stage(i - start, Records.major(rows[i]), 1);
+        stage(i - start, Records.major(rows[i]));
       }
       warmEntries(end - start);
       for (int i = start; i < end; i++) {
@@ -418,21 +467,5 @@ public final class HouseholdTable {
       }
     }
     return gained;
-  }
-
-  private static void insert(int[] index, long position, int ordinal) {
-    int at = homeOf(position, index.length);
-    while (index[at] != 0) {
-      at = (at + 1) & (index.length - 1);
-    }
-    index[at] = tagOf(position) | (ordinal + 1);
-  }
-
-  private static int homeOf(long position, int length) {
-    return (int) (position >>> 10) & (length - 1);
-  }
-
-  private static int tagOf(long position) {
-    return ((int) position & 1023) << ORDINAL_BITS;
   }
 }

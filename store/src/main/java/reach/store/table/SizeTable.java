@@ -1,6 +1,7 @@
 package reach.store.table;
 
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /// Each segment's newest size in this group, in two bytes. The few that do not fit are apart.
@@ -33,6 +34,9 @@ public final class SizeTable {
   /// How many segments each hash table has.
   private int[] entries = new int[0];
 
+  /// Of the pages. Only the thread that applies changes it.
+  private final AtomicLong bytes = new AtomicLong();
+
   // For the thread that applies: the distinct segments of the keys in hand, where each one's keys
   // end, how many keys up to there are odd, as removals are, and where its search in a page starts.
   private final int[] stagedSegments = new int[STAGE];
@@ -45,6 +49,11 @@ public final class SizeTable {
   private int touched;
 
   SizeTable() {}
+
+  /// The heap that it takes. Each page has a place in three arrays.
+  long bytes() {
+    return bytes.get() + 3L * Integer.BYTES * pages.length;
+  }
 
   public int of(int segment) {
     char[][] known = pages;
@@ -176,6 +185,7 @@ public final class SizeTable {
     } else {
       int place = large[number].length;
       large[number] = Arrays.copyOf(large[number], place + 1);
+      bytes.addAndGet(Integer.BYTES);
       large[number][place] = held + change;
       page[cell] = (char) (LARGE + place);
     }
@@ -218,12 +228,18 @@ public final class SizeTable {
     char[] page = known[number];
     if (page[cellOf(page, segment) - 1] == 0) {
       if (4 * ++entries[number] > page.length) {
+        bytes.addAndGet(
+            bytesOf(2 * page.length) - (page.length == UNUSED.length ? 0 : bytesOf(page.length)));
         page = grown(page);
         known[number] = page;
       }
       put(page, segment & (PAGE - 1), 0);
     }
     return page;
+  }
+
+  private static long bytesOf(int cells) {
+    return Pages.heapBytes((long) Character.BYTES * cells);
   }
 
   private static char[] grown(char[] table) {

@@ -111,7 +111,7 @@ public final class TablesFormat {
         writeSizes(page, format.sizes, format.gaps, format.out);
         format.endFrameOver(FRAME_BYTES);
       }
-      writeErased(tables.households().firstErased(erased), format.out);
+      writeErased(tables.households().firstErased(erased).toArray(), format.out);
       return format.finish();
     }
   }

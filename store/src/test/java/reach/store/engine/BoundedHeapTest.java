@@ -6,14 +6,19 @@ import static reach.store.engine.Stores.household;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.roaringbitmap.RoaringBitmap;
 import reach.archive.SnapshotExport;
 import reach.change.Change;
 import reach.change.PairBatch;
@@ -32,6 +37,7 @@ import reach.store.Store;
 import reach.store.StoreContract;
 import reach.store.engine.state.Limits;
 import reach.store.file.Disk;
+import reach.store.query.Answers;
 
 /// Work that would not fit a small heap if it were held all at once, in a process of its own.
 class BoundedHeapTest {
@@ -50,13 +56,54 @@ class BoundedHeapTest {
     VERIFYING_UNMERGED_DELETIONS,
     ROW_THAT_HAS_SHRUNK,
     HOUSEHOLD_IN_EVERY_SEGMENT,
-    LARGE_BLOCK_OF_PAIRS
+    LARGE_BLOCK_OF_PAIRS,
+    SIZES_OF_EVERY_SEGMENT
   }
 
   @ParameterizedTest
   @EnumSource
   void fitsASmallHeap(Work work, @TempDir Path dir) throws Exception {
     OwnProcess.run("-Xmx56m", BoundedHeapTest.class, dir.toString(), work.name());
+  }
+
+  @Test
+  void breakdownsOnEveryQueryThreadFitBesideTheHouseholds(@TempDir Path dir) throws Exception {
+    OwnProcess.run("-Xmx116m", Breakdowns.class, dir.toString());
+  }
+
+  static final class Breakdowns {
+    private Breakdowns() {}
+
+    public static void main(String[] arguments) throws Exception {
+      try (Store store = Stores.open(Path.of(arguments[0]), Disk.REAL, LIMITS, 1)) {
+        breakDownAtOnce(store);
+      }
+    }
+
+    /// Each takes two bytes for every household, and dawdles so that all would be under way
+    /// together.
+    private static void breakDownAtOnce(Store store) throws Exception {
+      int households = SAVED_HOUSEHOLDS;
+      for (int first = 0; first < households; first += HOUSEHOLDS) {
+        var batch = new PairBatch();
+        IntStream.range(first, first + HOUSEHOLDS)
+            .forEach(each -> batch.add(household(each), each % 2));
+        apply(store, batch);
+      }
+      var overlaps = new Question.Overlaps(Audience.EVERYONE, new int[] {0, 1}, Arc.whole(1));
+      byte[] request = new Request(store.applied(), List.of(overlaps)).toBytes();
+      var answers = new Answers(store, Stores.IDENTITY);
+      Callable<Long> ask =
+          () -> {
+            byte[] reply = answers.answer(request, () -> LockSupport.parkNanos(2_000_000));
+            return Reply.read(reply).tallies().getFirst().total();
+          };
+      try (var threads = Executors.newCachedThreadPool()) {
+        // Each household counts as reached, held, first and alone.
+        assertThat(threads.invokeAll(Collections.nCopies(11, ask)))
+            .allSatisfy(total -> assertThat(total.get()).isEqualTo(4L * households));
+      }
+    }
   }
 
   /// The saved store's households alone would take 60 MB.
@@ -98,6 +145,7 @@ class BoundedHeapTest {
         case ROW_THAT_HAS_SHRUNK -> readShrunk(store);
         case HOUSEHOLD_IN_EVERY_SEGMENT -> readGiant(store);
         case LARGE_BLOCK_OF_PAIRS -> applyLargeBlock(store);
+        case SIZES_OF_EVERY_SEGMENT -> askEverySize(store);
       }
     }
   }
@@ -157,6 +205,15 @@ class BoundedHeapTest {
     try (SnapshotReader reader = store.read(store.applied())) {
       assertThat(reader.sums(0).total()).isEqualTo((long) households * segments);
     }
+  }
+
+  private static void askEverySize(Store store) throws IOException {
+    fill(store);
+    var all = new Segments.Pool(RoaringBitmap.bitmapOfRange(0, 40_000_000));
+    long last = store.applied();
+
+    assertThat(totals(store, last, new Question.Growth(0, all), new Question.Growth(last - 1, all)))
+        .containsExactly((long) SEGMENTS * HOUSEHOLDS, HOUSEHOLDS);
   }
 
   /// One reader goes on asking, and the other waits.

@@ -126,7 +126,7 @@ class AnswersTest {
   }
 
   /// The first case has lists and rows of several batches. In the others the cache overflows. Other
-  /// threads read all but the first few batches.
+  /// threads read all but the first few batches. Scans with a state for each household go in parts.
   @ParameterizedTest
   @CsvSource({
     "1, 150000, 2000, 150000, 2, 4000000",
@@ -141,7 +141,7 @@ class AnswersTest {
     PairModel model = scenario.changingModel(8, pairs);
     try (Store store = LsmStore.open(dir, "test/0")) {
       var ahead = new Batches.ReadAhead(3, (int) seed % 3, Thread::startVirtualThread);
-      Answers answers = new Answers(store, "test/0", new ClauseCache(cached), ahead);
+      Answers answers = new Answers(store, "test/0", new ClauseCache(cached), ahead, 20_000);
       model.feed(store, 6);
       store.flush();
       for (int turn = 0; turn < turns; turn++) {
@@ -206,7 +206,7 @@ class AnswersTest {
             Thread.startVirtualThread(read);
           };
       var ahead = new Batches.ReadAhead(3, 0, changing);
-      Answers answers = new Answers(store, "test/0", new ClauseCache(40_000), ahead);
+      Answers answers = new Answers(store, "test/0", new ClauseCache(40_000), ahead, 1 << 20);
       model.feed(store, 10);
       for (int turn = 0; turn < 12; turn++) {
         long at = store.applied() - turn % 3;

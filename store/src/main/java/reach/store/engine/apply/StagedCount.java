@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import org.roaringbitmap.RoaringBitmap;
 import reach.base.Refusal;
 import reach.question.Question;
 import reach.question.Tally;
@@ -15,6 +14,7 @@ import reach.store.engine.write.StagedMappings;
 import reach.store.record.RecordSource;
 import reach.store.record.Records;
 import reach.store.table.HouseholdTable;
+import reach.store.table.NumberSet;
 import reach.store.tree.Tree;
 import reach.store.tree.TreeName;
 
@@ -43,9 +43,7 @@ public final class StagedCount {
         }
         var load = new StagedLoad(asked.load(), runs, view.memory(), List.of());
         long newest = view.memory().totals().snapshot();
-        RoaringBitmap erased =
-            RoaringBitmap.bitmapOfUnordered(
-                ErasedHouseholds.at(newest, view, households).toArray());
+        var erased = new NumberSet(ErasedHouseholds.at(newest, view, households));
         return bySegment(
             load.lasting(firstDays::get)
                 .filtered(record -> !erased.contains(Records.minor(record))),

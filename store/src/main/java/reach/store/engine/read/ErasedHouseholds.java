@@ -34,7 +34,8 @@ public final class ErasedHouseholds {
         later += in(generation, snapshot);
       }
     }
-    return IntStream.of(table.firstErased(totals.erased() - later))
+    return table
+        .firstErased(totals.erased() - later)
         .filter(number -> table.keeps(HouseholdNumbers.bucket(number)));
   }
 

@@ -14,13 +14,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.io.NodeHeap;
 import reach.store.engine.state.Delta;
 import reach.store.engine.state.Flushed;
 import reach.store.engine.state.Generation;
 import reach.store.engine.state.Layer;
 import reach.store.engine.state.Memtable;
 import reach.store.engine.state.Recent;
+import reach.store.engine.state.SharedHeap;
 import reach.store.engine.state.View;
 import reach.store.engine.state.Views;
 import reach.store.log.LogFile;
@@ -55,9 +55,8 @@ public final class History {
   /// If `through` is the earlier, it stands for the changes that lead back to that snapshot.
   private record Span(LogFile log, long after, long through) {}
 
-  private static final long MOST_CACHED_RECORDS = NodeHeap.sharedBytes() / 16 / (2 * Long.BYTES);
-
-  /// Shared by a node's stores, within a sixteenth of its heap. See [#shared].
+  /// Shared by a node's stores, within a sixteenth of the heap that their tables leave. See
+  /// [#shared].
   private static final Cache<Span, Delta> MERGED =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -176,7 +175,8 @@ public final class History {
   private static Delta shared(Span span, Function<Span, Delta> merge) {
     Delta delta = MERGED.get(span, merge);
     var policy = MERGED.policy();
-    while (policy.eviction().orElseThrow().weightedSize().orElseThrow() > MOST_CACHED_RECORDS) {
+    long mostRecords = SharedHeap.restBytes() / 16 / (2 * Long.BYTES);
+    while (policy.eviction().orElseThrow().weightedSize().orElseThrow() > mostRecords) {
       MERGED.invalidateAll(policy.expireAfterAccess().orElseThrow().oldest(1).keySet());
     }
     return delta;

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import reach.question.Question;
 import reach.question.Tally;
@@ -158,20 +159,20 @@ public final class ViewReader implements SnapshotReader {
 
   @Override
   public Tally sums(long after) {
-    return sums(after, () -> {});
+    return sums(after, _ -> {});
   }
 
   @Override
-  public Tally sums(long after, Runnable checkpoint) {
+  public Tally sums(long after, IntConsumer checkpoint) {
     return after == 0 ? allSizes(checkpoint) : sumsOf(history.between(after, snapshot), checkpoint);
   }
 
-  private Tally allSizes(Runnable checkpoint) {
+  private Tally allSizes(IntConsumer checkpoint) {
     var tally = new Tally.Builder();
     LastingCounts sizes = layers.counts(TreeName.LISTS);
     SizeTable table = tables.sizes();
     for (int page = table.nextUsedPage(0); page >= 0; page = table.nextUsedPage(page + 1)) {
-      checkpoint.run();
+      checkpoint.accept(tally.bytes());
       for (int i = 0; i < 1 << SizeTable.PAGE_BITS; i++) {
         int segment = page << SizeTable.PAGE_BITS | i;
         tally.add(segment, sizes.of(segment));
@@ -182,15 +183,15 @@ public final class ViewReader implements SnapshotReader {
 
   /// The change in the population, and in the size of each segment that has a record.
   static Tally sumsOf(List<? extends Layer> layers) {
-    return sumsOf(layers, () -> {});
+    return sumsOf(layers, _ -> {});
   }
 
-  private static Tally sumsOf(List<? extends Layer> layers, Runnable checkpoint) {
+  private static Tally sumsOf(List<? extends Layer> layers, IntConsumer checkpoint) {
     RecordSource source = netLists(layers);
     var tally = new Tally.Builder();
     for (int segments = 0; source.has(1); segments++) {
       if (segments % (1 << SizeTable.PAGE_BITS) == 0) {
-        checkpoint.run();
+        checkpoint.accept(tally.bytes());
       }
       int segment = Records.major(source.records[source.at]);
       int sum = 0;

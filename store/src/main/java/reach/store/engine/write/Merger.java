@@ -1,7 +1,5 @@
 package reach.store.engine.write;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +17,7 @@ import reach.store.record.RecordSource;
 import reach.store.record.Records;
 import reach.store.run.DayScan;
 import reach.store.run.Run;
+import reach.store.table.NumberSet;
 import reach.store.table.Tables;
 import reach.store.tree.Partition;
 import reach.store.tree.Tree;
@@ -93,14 +92,14 @@ public record Merger(
     ExpiredErasures.Through expired = planner.erasures().known();
     boolean all = !tree.holdsDays() || expired.households() >= totals.erased();
     var erased =
-        new IntOpenHashSet(
+        new NumberSet(
             tables.households().firstErased(all ? totals.erased() : expired.households()));
     long clean = all ? totals.snapshot() : Math.max(expired.snapshot(), inputs.cleanThrough());
     RecordSource kept = tree.holdsDays() ? daysWithout(erased, job) : stagedWithout(erased, inputs);
     return new NewFiles.Content(tree, kept, records, mask, clean);
   }
 
-  private static RecordSource stagedWithout(IntSet erased, Partition inputs) {
+  private static RecordSource stagedWithout(NumberSet erased, Partition inputs) {
     RecordSource source = inputs.merged(Merge.UNION);
     return erased.isEmpty()
         ? source
@@ -108,7 +107,7 @@ public record Merger(
             record -> Records.sign(record) < 0 || !erased.contains(Records.minor(record)));
   }
 
-  private static DaySource daysWithout(IntSet erased, Job job) {
+  private static DaySource daysWithout(NumberSet erased, Job job) {
     boolean oldest = job.claim.whole() && job.claim.tree().equals(TreeName.DAYS);
     DaySource kept =
         DayScan.of(job.inputs.runs())
