@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /// Reads a dictionary that only grows. Safe to use while names are being added.
@@ -35,6 +36,15 @@ public interface Names {
 
   /// The segments whose name starts with any of the prefixes. The caller must not change it.
   RoaringBitmap withPrefixes(List<String> prefixes);
+
+  /// The same, for a caller that reserves its memory.
+  ///
+  /// @param grown is told of the set's bytes in steps as it is made, and may wait or throw
+  default RoaringBitmap withPrefixes(List<String> prefixes, LongConsumer grown) {
+    RoaringBitmap found = withPrefixes(prefixes);
+    grown.accept(found.getLongSizeInBytes());
+    return found;
+  }
 
   /// The prefixes that no name of a `present` segment starts with, in their order.
   default List<String> unmatchedPrefixes(List<String> prefixes, IntPredicate present) {

@@ -29,7 +29,8 @@ public final class SearchQuery implements Query<SegmentList> {
     List<String> prefixes = scope.narrow(List.of(request.prefix()));
     // Words that are left with no prefix would search every segment.
     var sought = new Selection(prefixes, List.of(), prefixes.isEmpty() ? "" : request.words());
-    filter = new SegmentFilter(sought, this.names, words.find(SegmentFilter.searchesOf(sought)));
+    filter =
+        new SegmentFilter(sought, this.names, words.find(SegmentFilter.searchesOf(sought)), work);
     matchesAll = prefixes.contains("") && request.words().isEmpty();
     byName = new NameOrder(this.names, work);
   }

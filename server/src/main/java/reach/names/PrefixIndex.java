@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import org.roaringbitmap.BitmapContainer;
 import org.roaringbitmap.Container;
 import org.roaringbitmap.RoaringBitmap;
@@ -115,17 +116,26 @@ final class PrefixIndex {
     return order;
   }
 
-  RoaringBitmap find(List<String> prefixes, Runnable checkpoint) {
+  /// As [reach.plan.Names#withPrefixes(List, LongConsumer)].
+  RoaringBitmap find(List<String> prefixes, Runnable checkpoint, LongConsumer grown) {
     if (prefixes.isEmpty()) {
       return new RoaringBitmap();
     }
     int size = text.size();
     Matches known = recent.getIfPresent(prefixes);
-    if (known != null && known.through >= size) {
-      return known.numbers;
+    if (known != null) {
+      grown.accept(known.numbers.getLongSizeInBytes());
+      if (known.through >= size) {
+        return known.numbers;
+      }
     }
     RoaringBitmap numbers =
-        match(new SortedPrefixes(prefixes), known == null ? 0 : known.through, size, checkpoint);
+        match(
+            new SortedPrefixes(prefixes),
+            known == null ? 0 : known.through,
+            size,
+            checkpoint,
+            grown);
     if (known != null) {
       numbers = numbers.isEmpty() ? known.numbers : RoaringBitmap.or(known.numbers, numbers);
     }
@@ -143,7 +153,7 @@ final class PrefixIndex {
       }
     }
     // When a list is asked again, only its unmatched prefixes are left, and their result is kept.
-    if (find(List.copyOf(unsettled), checkpoint).stream().noneMatch(present)) {
+    if (find(List.copyOf(unsettled), checkpoint, _ -> {}).stream().noneMatch(present)) {
       return prefixes.stream().filter(unsettled::contains).toList();
     }
     Set<String> unmatched = new HashSet<>();
@@ -203,7 +213,8 @@ final class PrefixIndex {
   }
 
   /// The matches from `from` to `to`, and perhaps some earlier ones.
-  private RoaringBitmap match(SortedPrefixes prefixes, int from, int to, Runnable checkpoint) {
+  private RoaringBitmap match(
+      SortedPrefixes prefixes, int from, int to, Runnable checkpoint, LongConsumer grown) {
     var numbers = new RoaringBitmap();
     var pass = new Pass(prefixes, from, to);
     for (int chunk = from / CHUNK; chunk * CHUNK < to; chunk++) {
@@ -225,7 +236,9 @@ final class PrefixIndex {
       }
       if (count > 0) {
         // A cardinality of -1 lets the library choose the container that suits it.
-        numbers.append((char) chunk, new BitmapContainer(bits, -1).repairAfterLazy());
+        Container matches = new BitmapContainer(bits, -1).repairAfterLazy();
+        grown.accept(matches.getSizeInBytes());
+        numbers.append((char) chunk, matches);
       }
     }
     return numbers;

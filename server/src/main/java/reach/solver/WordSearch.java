@@ -1,5 +1,7 @@
 package reach.solver;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
@@ -67,7 +69,7 @@ final class WordSearch {
     private final boolean normalized;
     private final WorkLimit limit;
     private final Deadline deadline;
-    private boolean used;
+    private final Map<List<String>, WordMatches> found = new HashMap<>();
 
     /// @param head a read of the catalog that covers the snapshot
     At(long snapshot, ManifestReader.Head head, WorkLimit limit, Deadline deadline) {
@@ -80,38 +82,36 @@ final class WordSearch {
 
     /// Whether what it found is also right for a later state of the log.
     boolean holdsAt(ManifestReader.Head later) {
-      return !used
+      return found.isEmpty()
           || (later.describedAt() == describedAt
               && later.isOfThirdLevel(later.snapshot()) == normalized);
     }
 
     @Override
     public Map<List<String>, WordMatches> find(Set<List<String>> searches) {
-      Map<List<String>, WordMatches> found = new HashMap<>();
-      if (searches.isEmpty()) {
-        return found;
-      }
-      used = true;
       long setBytes = Math.max(1, names.size() / Byte.SIZE);
       long passWords = Math.max(SearchWords.MAX_WORDS, PASS_BYTES / (SETS_PER_WORD * setBytes));
       List<List<String>> pass = new ArrayList<>();
       for (List<String> words : searches) {
+        if (found.containsKey(words)) {
+          continue;
+        }
         WordMatches known = recent.getIfPresent(keyOf(words));
         if (known != null) {
-          hold(found, 1);
-          keep(known.through(names.size(), names), found);
+          hold(1);
+          keep(known.through(names.size(), names));
           continue;
         }
         if (distinctWords(pass).size() + words.size() > passWords) {
-          search(pass, found);
+          search(pass);
           pass.clear();
         }
         pass.add(words);
       }
       if (!pass.isEmpty()) {
-        search(pass, found);
+        search(pass);
       }
-      return found;
+      return searches.stream().collect(toMap(words -> words, found::get));
     }
 
     private Key keyOf(List<String> words) {
@@ -122,22 +122,21 @@ final class WordSearch {
       return searches.stream().flatMap(List::stream).distinct().toList();
     }
 
-    /// Reserves memory for what was found, and for some more sets of segments.
-    private void hold(Map<List<String>, WordMatches> found, int sets) {
-      long foundBytes =
-          found.values().stream().mapToLong(each -> each.found().getLongSizeInBytes()).sum();
+    /// Reserves memory for some sets of segments, beside those that were found.
+    private void hold(int sets) {
       int count = names.size();
-      limit.holdBytes(SizeTable.surveyBytes(count) + foundBytes + (long) sets * count / Byte.SIZE);
+      limit.holdBytes(SizeTable.surveyBytes(count) + (long) sets * count / Byte.SIZE);
     }
 
-    private void keep(WordMatches matches, Map<List<String>, WordMatches> found) {
+    private void keep(WordMatches matches) {
+      limit.keepBytes(matches.found().getLongSizeInBytes());
       recent.put(keyOf(matches.words()), matches);
       found.put(matches.words(), matches);
     }
 
-    private void search(List<List<String>> searches, Map<List<String>, WordMatches> found) {
+    private void search(List<List<String>> searches) {
       List<String> words = distinctWords(searches);
-      hold(found, SETS_PER_WORD * words.size() + searches.size() - 1);
+      hold(SETS_PER_WORD * words.size());
       CompletableFuture<List<Reply>> inNames = CompletableFuture.completedFuture(List.of());
       if (describedAt > 0) {
         // A segment can have a name before its first pair, which is when the sizes would bring it.
@@ -154,9 +153,7 @@ final class WordSearch {
               words, normalized, names, 0, count, () -> deadline.check("the search by words"));
       var holders = WordMatches.inEither(count, inIds, Refusals.await(inNames));
       for (List<String> each : searches) {
-        keep(
-            WordMatches.of(each, normalized, count, word -> holders.get(words.indexOf(word))),
-            found);
+        keep(WordMatches.of(each, normalized, count, word -> holders.get(words.indexOf(word))));
       }
     }
   }

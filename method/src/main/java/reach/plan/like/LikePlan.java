@@ -42,9 +42,10 @@ public final class LikePlan implements Query<PlanAnswer> {
 
   /// What some selections select before a seed narrows them.
   private record Offer(SegmentFilter filter, Named listed, boolean isAll) {
-    Offer(List<Selection> parts, Names names, Map<List<String>, WordMatches> found) {
+    Offer(
+        List<Selection> parts, Names names, Map<List<String>, WordMatches> found, WorkLimit limit) {
       this(
-          new SegmentFilter(Selection.anyOf(parts), names, found),
+          new SegmentFilter(Selection.anyOf(parts), names, found, limit),
           new Named(Selection.anyOf(parts).allSegments(), names),
           parts.stream().anyMatch(Selection::namesNothing));
     }
@@ -94,7 +95,8 @@ public final class LikePlan implements Query<PlanAnswer> {
     Selection candidates = requireNonNull(request.candidates());
     var found = words.find(SegmentFilter.searchesOf(candidates));
     List<Selection> parts = candidates.parts();
-    unseeded = new Offer(parts.stream().filter(part -> part.like() == null).toList(), names, found);
+    unseeded =
+        new Offer(parts.stream().filter(part -> part.like() == null).toList(), names, found, limit);
     seeded = new ArrayList<>();
     parts.stream()
         .filter(part -> part.like() != null)
@@ -103,7 +105,9 @@ public final class LikePlan implements Query<PlanAnswer> {
             (like, own) ->
                 seeded.add(
                     new Seeded(
-                        like, new NamedTarget(like.seed(), names), new Offer(own, names, found))));
+                        like,
+                        new NamedTarget(like.seed(), names),
+                        new Offer(own, names, found, limit))));
     long setBytes = names.size() / Byte.SIZE;
     limit.holdBytes(SizeTable.surveyBytes(names.size()) + seeded.size() * setBytes);
   }
@@ -197,6 +201,11 @@ public final class LikePlan implements Query<PlanAnswer> {
     @Override
     public void holdBytes(long total) {
       limit.holdBytes(Math.min(MAX_BYTES, bytes + total));
+    }
+
+    @Override
+    public void keepBytes(long more) {
+      limit.keepBytes(more);
     }
 
     @Override

@@ -344,7 +344,7 @@ public final class Ingest {
       var twins = new StoredTwins(backend, scope, deadline);
       DigestUse use =
           digests.finish(
-              asked -> twins.ofBatch(asked, batch, load, loadPrefixes),
+              asked -> twins.ofBatch(asked, batch, load, loadPrefixes, exchange),
               load == LIVE ? overlapping : pending.inLoad(load),
               Destination.of(load, prefix));
       followErasures(digests.spellings(), use, exchange);

@@ -17,6 +17,7 @@ import reach.base.Scope;
 import reach.gateway.change.ChosenSegments;
 import reach.gateway.change.LoadCommit;
 import reach.gateway.http.Backend;
+import reach.gateway.http.Exchange;
 import reach.manifest.LoadContents;
 import reach.manifest.LoadDigests;
 import reach.sketch.Household;
@@ -29,7 +30,11 @@ public record StoredTwins(Backend backend, Scope scope, Deadline deadline) {
 
   /// Batches are taken while a group has no replica, so a guard against a mistake must not stop
   /// them. Every later batch of that feed is looked at too.
-  Set<Household> ofBatch(List<Household> twins, Batch batch, long load, LoadPrefixes loads) {
+  Set<Household> ofBatch(
+      List<Household> twins, Batch batch, long load, LoadPrefixes loads, Exchange exchange) {
+    if (!scope.isAll()) {
+      ChosenSegments.reserve(scope.prefixes(), backend.dictionary().names(), exchange);
+    }
     return ifAnswered(
         twins,
         load == LIVE,

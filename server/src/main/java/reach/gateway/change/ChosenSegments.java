@@ -23,6 +23,10 @@ public record ChosenSegments(Selection selection, Names names) {
   /// A prefix may not be empty, as it would match everything.
   public static final JsonBody.Ids LIST = new JsonBody.Ids(0);
 
+  /// A request holds its prefixes' matches, their union with its IDs, those that have pairs, and a
+  /// block or a question that lists them, both whole and as it is sent.
+  private static final int COPIES_OF_A_SET = 6;
+
   /// @param verb what the change does, for the message
   public static Selection selectionIn(JsonBody body, String verb) {
     var selection = new Selection(body.ids("prefixes"), body.ids("segments"));
@@ -42,6 +46,19 @@ public record ChosenSegments(Selection selection, Names names) {
     return new ChosenSegments(
         selection,
         backend.dictionary().names().checkedBy(() -> deadline.check("the search by prefix")));
+  }
+
+  /// Reserves what a request takes to work with the matches of some prefixes, which may be a bit
+  /// for every segment. Call it once, before they are [found][#find].
+  public static void reserve(List<String> prefixes, Backend backend, Exchange exchange) {
+    if (!prefixes.isEmpty()) {
+      reserve(prefixes, find(Selection.NONE, backend, exchange.deadline()).names, exchange);
+    }
+  }
+
+  /// The same among some names.
+  public static void reserve(List<String> prefixes, Names names, Exchange exchange) {
+    var _ = names.withPrefixes(prefixes, bytes -> exchange.holdMore(COPIES_OF_A_SET * bytes));
   }
 
   public RoaringBitmap numbers() {

@@ -300,6 +300,11 @@ public final class Exchange implements AdmissionQueue.Request, AutoCloseable {
     reservation.growTo(bytes);
   }
 
+  /// Reserves this much beside what it holds.
+  public void holdMore(long bytes) {
+    reservation.growTo(reservation.bytes() + bytes);
+  }
+
   /// Parses JSON that may hold long lists of IDs.
   public <T> T parseLists(IOFunction<InputStream, T> reader) {
     long length = Math.clamp(context.req().getContentLengthLong(), 0, Limits.QUERY_BYTES);

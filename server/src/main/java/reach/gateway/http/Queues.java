@@ -13,7 +13,8 @@ import reach.admission.MemoryPool;
 /// @param longQueries for those with long lists, so that short ones never queue behind them
 /// @param heldBatches for bulk batches that wait for the replicas, so that live ones never queue
 ///   behind them. None may wait to enter it, since it would keep its room in `batches` meanwhile.
-/// @param control for small requests that only the catalog answers
+/// @param control for small requests. Only those about a load or a rule hold memory, for its
+///   segments.
 public record Queues(
     AdmissionQueue queries,
     AdmissionQueue longQueries,
@@ -31,7 +32,7 @@ public record Queues(
         new AdmissionQueue("searches", 256, 256, 0, pool),
         new AdmissionQueue("batches", 256, 256, heapBytes / 16 * 3, pool),
         new AdmissionQueue("held batches", 256, 0, heapBytes / 16 * 3, pool),
-        new AdmissionQueue("control requests", 256, 256, 0, pool));
+        new AdmissionQueue("control requests", 256, 256, heapBytes / 8, pool));
   }
 
   public AdmissionQueue forQuery(Context context) {

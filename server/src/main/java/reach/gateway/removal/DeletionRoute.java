@@ -32,6 +32,7 @@ public record DeletionRoute(Backend backend, Sharding sharding, LargeChanges lar
     var idempotency = new Idempotency(exchange, backend, ChosenSegments.KNOWN_ONLY);
     boolean knownOnly = ChosenSegments.knownOnly(exchange);
     Selection selection = ChosenSegments.selectionIn(idempotency.parseLists(DELETION), "delete");
+    ChosenSegments.reserve(selection.prefixes(), backend, exchange);
     return Idempotency.reply(
         idempotency.settled(() -> delete(selection, knownOnly, idempotency, exchange.deadline())));
   }

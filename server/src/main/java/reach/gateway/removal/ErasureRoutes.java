@@ -50,6 +50,12 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
 
   private static final long UNKNOWN = -1;
 
+  /// A digest has about ten spellings, and each is an object in a list.
+  private static final int BYTES_AN_ID = 320;
+
+  /// Each spelling is then in a few hash sets, in a block, and in two questions and their replies.
+  private static final int BYTES_A_SPELLING = 160;
+
   /// The catalog keeps one figure for a replay, which three counts share.
   private static final int COUNT_BITS = 20;
 
@@ -69,10 +75,12 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
             ? ids.snapshotOf(body.text("repeats"), exchange.deadline())
             : Long.MAX_VALUE;
     require(!households.isEmpty(), "households must list at least one ID");
+    exchange.holdMore((long) BYTES_AN_ID * households.size());
     List<List<Household>> spellings =
         rules == null
             ? verbatim(households, backend.manifest().digests(exchange.deadline()))
             : spellings(households, rules);
+    exchange.holdMore(BYTES_A_SPELLING * spellings.stream().mapToLong(List::size).sum());
     List<Household> all = spellings.stream().flatMap(List::stream).distinct().toList();
     ChangeRequest request = idempotency.request(new ChangeRequest.Erase());
     idempotency.sumUp(new ChangeSummary("erase", "households: " + spellings.size()));

@@ -12,6 +12,7 @@ import reach.base.Deadline;
 import reach.expiry.DatedParts;
 import reach.gateway.change.BatchOptions;
 import reach.gateway.change.ChangeSize;
+import reach.gateway.change.ChosenSegments;
 import reach.gateway.change.Idempotency;
 import reach.gateway.change.ListingChange;
 import reach.gateway.http.Backend;
@@ -47,6 +48,7 @@ public record ExpiryRoutes(Backend backend, Sharding sharding, DiskRoom room) {
     body.require("prefix");
     body.require("days");
     var rule = new ExpiryRule(body.prefix("prefix"), (int) body.whole("days", 0));
+    ChosenSegments.reserve(List.of(rule.prefix()), backend, exchange);
     Deadline deadline = exchange.deadline();
     Supplier<Saved> attempt =
         () ->

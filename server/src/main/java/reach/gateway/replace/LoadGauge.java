@@ -3,9 +3,9 @@ package reach.gateway.replace;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.LoadSize;
@@ -29,6 +29,9 @@ import reach.question.Tally;
 final class LoadGauge {
   private static final int REMEMBERED_BYTES = 8 << 20;
   private static final int ENTRY_BYTES = 1_000;
+
+  /// A load's segment is in two tallies and a growing hash table, or in a few lists.
+  static final int BYTES_A_SEGMENT = 32;
 
   /// All that the count of a load depends on.
   private record Version(String load, long segments, Expiry.Terms terms, long lastErasure) {}
@@ -95,18 +98,18 @@ final class LoadGauge {
     var kept = new Int2IntOpenHashMap();
     after.forEach(kept::put);
     Names names = backend.dictionary().names();
-    List<Shrunk> shrunk = new ArrayList<>();
+    Comparator<Shrunk> worstFirst =
+        Comparator.comparingDouble(
+                (Shrunk each) -> (double) each.distinctPairs() / (double) each.pairsBefore())
+            .thenComparing(Shrunk::segment);
+    var worst = new AtomicReference<@Nullable Shrunk>();
     before.forEach(
         (segment, pairs) -> {
           if (Shrinkage.isTooMuch(kept.get(segment), pairs)) {
-            shrunk.add(new Shrunk(names.name(segment), kept.get(segment), pairs));
+            var shrunk = new Shrunk(names.name(segment), kept.get(segment), pairs);
+            worst.accumulateAndGet(shrunk, BinaryOperator.minBy(Comparator.nullsLast(worstFirst)));
           }
         });
-    return shrunk.stream()
-        .min(
-            Comparator.comparingDouble(
-                    (Shrunk each) -> (double) each.distinctPairs() / (double) each.pairsBefore())
-                .thenComparing(Shrunk::segment))
-        .orElse(null);
+    return worst.get();
   }
 }

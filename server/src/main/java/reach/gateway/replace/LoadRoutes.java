@@ -76,11 +76,11 @@ public record LoadRoutes(
   }
 
   public Reply measure(Exchange exchange) {
-    return Reply.ok(measure(load(exchange), exchange.caller().scope(), exchange.deadline()));
+    return Reply.ok(measure(load(exchange), exchange, exchange.deadline()));
   }
 
-  private LoadSize measure(long load, Scope scope, Deadline deadline) {
-    LoadContents contents = contentsIn(judge(load, deadline), scope, deadline);
+  private LoadSize measure(long load, Exchange exchange, Deadline deadline) {
+    LoadContents contents = reserved(judge(load, deadline), exchange, deadline);
     LoadRules rules = backend.dating().rulesFor(contents, deadline);
     return gauge.counted(gauge.estimate(contents, deadline), load, contents, rules, deadline);
   }
@@ -89,6 +89,16 @@ public record LoadRoutes(
   private Outcome judge(long load, Deadline deadline) {
     var commit = new ChangeRequest(null, new CloseLoad(load, Fate.COMMITTED));
     return backend.manifest().judge(commit, deadline);
+  }
+
+  /// As [#contentsIn], with the memory that measuring or committing them takes.
+  private LoadContents reserved(Outcome judged, Exchange exchange, Deadline deadline) {
+    LoadContents contents = requireNonNull(judged.load());
+    Scope scope = exchange.caller().scope();
+    exchange.holdMore(LoadGauge.BYTES_A_SEGMENT * contents.readSegments().getLongCardinality());
+    ChosenSegments.reserve(LoadCommit.emptiedBy(contents).prefixes(), backend, exchange);
+    ChosenSegments.reserve(scope.isAll() ? List.of() : scope.prefixes(), backend, exchange);
+    return contentsIn(judged, scope, deadline);
   }
 
   /// A token without prefixes may add any row to a team's load, and a subject may have lost a
@@ -128,6 +138,7 @@ public record LoadRoutes(
   private final class Committing {
     private final long load;
     private final boolean allowShrink;
+    private final Exchange exchange;
     private final Scope scope;
     private final Idempotency idempotency;
     private final Deadline deadline;
@@ -138,6 +149,7 @@ public record LoadRoutes(
     Committing(long load, boolean allowShrink, Exchange exchange, Idempotency idempotency) {
       this.load = load;
       this.allowShrink = allowShrink;
+      this.exchange = exchange;
       this.idempotency = idempotency;
       scope = exchange.caller().scope();
       deadline = exchange.deadline();
@@ -147,12 +159,12 @@ public record LoadRoutes(
       ChangeRequest request = LoadCommit.request(new CloseLoad(load, Fate.COMMITTED), idempotency);
       Outcome judged =
           idempotency.judge(
-              request, () -> check(measure(load, scope, deadline), allowShrink), deadline);
+              request, () -> check(measure(load, exchange, deadline), allowShrink), deadline);
       long first = judged.verdicts().getFirst().firstSnapshot();
       if (first > 0) {
         return new Saved(first, true);
       }
-      LoadSize size = gauge.estimate(contentsIn(judged, scope, deadline), deadline);
+      LoadSize size = gauge.estimate(reserved(judged, exchange, deadline), deadline);
       check(size, /* allowShrink= */ true);
       return large.inTurn(
           changeOf(size),

@@ -14,10 +14,10 @@ public record RevertPage(RoaringBitmap segments, int part, int parts, long pairs
   /// About a full block. See journal/reverts.md.
   public static final int PAIRS = 350_000;
 
-  /// @param sizes those of the snapshot that is reverted to
-  static List<RevertPage> cut(Tally sizes) {
+  /// @param sizes those of the snapshot that is reverted to, for ascending ranges of segments
+  static List<RevertPage> cut(List<Tally> sizes) {
     List<RevertPage> pages = new ArrayList<>();
-    sizes.forEach((segment, size) -> add(segment, size, pages));
+    sizes.forEach(some -> some.forEach((segment, size) -> add(segment, size, pages)));
     return pages;
   }
 

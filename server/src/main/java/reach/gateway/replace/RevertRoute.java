@@ -1,10 +1,12 @@
 package reach.gateway.replace;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 import reach.admission.AdmissionQueue;
+import reach.api.ChangeLimits;
 import reach.api.RevertReceipt;
 import reach.api.Selection;
 import reach.base.Deadline;
@@ -31,6 +33,7 @@ import reach.manifest.LoadContents;
 import reach.manifest.Outcome;
 import reach.manifest.client.SendWindow;
 import reach.plan.SizeQuery;
+import reach.question.Tally;
 import reach.sketch.Sharding;
 import reach.solver.PastReader;
 
@@ -51,6 +54,12 @@ public final class RevertRoute {
   private static final long MOST_COUNTED = 0xFFFF_FFFFL;
 
   private static final long UNCOUNTED = -1;
+
+  /// The old sizes of this many segments are asked for at a time.
+  public static final int SIZES_AT_ONCE = 2 * ChangeLimits.SEGMENTS;
+
+  /// Such a size is in a group's reply, and in the sums before and after it.
+  private static final int BYTES_A_SIZE = 12;
 
   private record Order(long snapshot, Selection selection, boolean knownOnly) {}
 
@@ -80,6 +89,7 @@ public final class RevertRoute {
     body.require("snapshot");
     var order =
         new Order(body.whole("snapshot", 0), ChosenSegments.selectionIn(body, "revert"), knownOnly);
+    ChosenSegments.reserve(order.selection.prefixes(), backend, exchange);
     var steps = new RevertSteps(backend.manifest(), order.snapshot, order.selection);
     var load = new RevertLoad(backend, sharding, window, exchange, steps);
     Saved saved;
@@ -112,12 +122,14 @@ public final class RevertRoute {
       ChangeRequest opening = load.steps().opening(deadline);
       Outcome judged =
           idempotency.judge(
-              LoadCommit.request(null, idempotency), () -> measure(order, deadline), deadline);
+              LoadCommit.request(null, idempotency),
+              () -> measure(order, exchange, requestBytes, deadline),
+              deadline);
       long first = judged.verdicts().getFirst().firstSnapshot();
       if (first > 0) {
         return new Saved(first, true);
       }
-      Work work = measure(order, deadline);
+      Work work = measure(order, exchange, requestBytes, deadline);
       requireRoom(work, load, load.steps().madeAt(opening, deadline) > 0);
       exchange.reservation().growTo(requestBytes + RevertLoad.bytesFor(work.pages));
       if (work.pages.size() > 1) {
@@ -176,26 +188,42 @@ public final class RevertRoute {
         work.size, idempotency, committing, () -> LoadCommit.retrying(attempt, committing));
   }
 
-  private Work measure(Order order, Deadline deadline) {
+  /// A prefix may match every segment, so it stops as soon as the revert is too large.
+  private Work measure(Order order, Exchange exchange, long requestBytes, Deadline deadline) {
     // This comes first, so that the names then include all of that snapshot's.
     backend.past().requirePinnable(order.snapshot, deadline);
     ChosenSegments chosen = ChosenSegments.find(order.selection, backend, deadline);
-    RoaringBitmap segments = chosen.numbers();
-    List<RevertPage> pages =
-        RevertPage.cut(backend.past().sizes(order.snapshot, segments, deadline));
     if (order.knownOnly) {
       chosen.refuseUnknown("reverted");
     }
-    RoaringBitmap restored = RoaringBitmap.or(pages.stream().map(RevertPage::segments).iterator());
-    long rows = pages.stream().mapToLong(RevertPage::pairs).sum();
-    SizeQuery.Total now = backend.queries().total(segments, deadline);
-    var size =
-        new ChangeSize(
-            RoaringBitmap.orCardinality(restored, now.present()),
-            rows + now.pairs(),
-            backend.largestGroups());
-    size.check("the revert");
-    return new Work(pages, LoadContents.of(rows, restored), size);
+    RoaringBitmap unasked = chosen.numbers();
+    long atOnce = Math.min(SIZES_AT_ONCE, unasked.getLongCardinality());
+    exchange.reservation().growTo(requestBytes + BYTES_A_SIZE * atOnce);
+    SizeQuery.Total now = backend.queries().total(unasked.clone(), deadline);
+    List<Tally> sizes = new ArrayList<>();
+    var restored = new RoaringBitmap();
+    long rows = 0;
+    do {
+      if (unasked.cardinalityExceeds(SIZES_AT_ONCE) || !sizes.isEmpty()) {
+        sizeOf(restored, rows, now).check("even a part of the revert");
+      }
+      RoaringBitmap some = unasked.limit(SIZES_AT_ONCE);
+      unasked.andNot(some);
+      sizes.add(backend.past().sizes(order.snapshot, some, deadline));
+      sizes.getLast().forEachBlock((segments, _) -> restored.add(segments));
+      rows += sizes.getLast().total();
+    } while (!unasked.isEmpty());
+    sizeOf(restored, rows, now).check("the revert");
+    List<RevertPage> pages = RevertPage.cut(sizes);
+    long staged = pages.stream().mapToLong(RevertPage::pairs).sum();
+    return new Work(pages, LoadContents.of(staged, restored), sizeOf(restored, staged, now));
+  }
+
+  private ChangeSize sizeOf(RoaringBitmap restored, long rows, SizeQuery.Total now) {
+    return new ChangeSize(
+        RoaringBitmap.orCardinality(restored, now.present()),
+        rows + now.pairs(),
+        backend.largestGroups());
   }
 
   /// A commit has a snapshot to itself, so all that the snapshot changed is the revert's doing.
