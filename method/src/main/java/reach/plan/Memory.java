@@ -1,6 +1,7 @@
 package reach.plan;
 
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /// Adds up what a query holds for each purpose, and reserves the sum before it is used.
 public final class Memory {
@@ -75,6 +76,12 @@ public final class Memory {
   public void dropSamples() {
     Arrays.stream(Use.values())
         .filter(use -> use != Use.POOL && use != Use.PRICED && use != Use.COUNTED)
+        .forEach(use -> hold(use, 0));
+  }
+
+  /// Gives back all but those, and the lists that a challenge may still search.
+  public void dropUnchallenged() {
+    Stream.of(Use.REPLIES, Use.SAMPLE, Use.LAST_SAMPLE, Use.SCREEN, Use.RACE)
         .forEach(use -> hold(use, 0));
   }
 

@@ -8,12 +8,8 @@ import java.util.stream.IntStream;
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
 public record Outcome(int[] picks, Counts counts, int households, int pairs, Standing standing) {
   public enum Standing {
-    /// Nothing suggests that exact greedy is far ahead.
+    /// It needs no further check.
     SOUND,
-    /// Its ties leave room for a family that no sample shows.
-    TIED,
-    /// The same, in a crowd that was too large to search in full.
-    UNSEARCHED,
     /// A challenger showed that its ties matter, so it must be raced.
     BEATEN,
     /// It is only a draft, after which following greedy costs less than more sketches.
@@ -26,10 +22,6 @@ public record Outcome(int[] picks, Counts counts, int households, int pairs, Sta
 
   public Outcome with(Standing other) {
     return new Outcome(picks, counts, households, pairs, other);
-  }
-
-  public boolean isTied() {
-    return standing == Standing.TIED || standing == Standing.UNSEARCHED;
   }
 
   public boolean beaten() {

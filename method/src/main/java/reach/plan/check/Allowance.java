@@ -13,11 +13,13 @@ public final class Allowance {
 
   /// A plan that is known to be behind, or that sketches cannot settle, may take this many times
   /// [reach.plan.Budgets#cheapPairs].
-  static final double MOST_COST = 800;
+  private static final double MOST_COST = 1_600;
 
-  /// The first sprint costs this many times [reach.plan.Budgets#cheapPairs], and each later one
-  /// twice the last.
+  /// The first sprint costs this many times [reach.plan.Budgets#cheapPairs], and none costs less
+  /// than its two rounds.
   private static final double FIRST_SPRINT = 5;
+
+  private static final double LEAST_SPRINT = 2;
 
   /// Each leg may read all the contenders' lists again, so the first sprint also costs at least
   /// this part of that.
@@ -49,6 +51,16 @@ public final class Allowance {
   /// @param costOfSums for all that a plan covers
   public double firstSprint(double costOfSums) {
     return Math.max(FIRST_SPRINT * context.budgets.cheapPairs(), OF_THE_SUMS * costOfSums);
+  }
+
+  /// Each sprint is twice the last while the steps go quickly. Where each pick decides the next, a
+  /// large one settles hardly more than a small one, so all the legs to come get half of what is
+  /// left. None costs less than the sums after it.
+  ///
+  /// @param legs how many more there would be at the last one's pace
+  double nextSprint(double last, double legs, double costOfSums) {
+    double fair = Math.max(costOfSums, (limit - spent) / 2 / legs) / Sprint.PAIR_COST;
+    return Math.min(2 * last, Math.max(LEAST_SPRINT * context.budgets.cheapPairs(), fair));
   }
 
   public void spend(double cost) {

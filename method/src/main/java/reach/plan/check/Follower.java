@@ -44,8 +44,9 @@ public final class Follower {
   /// later step. It is as high as it can be if that adds only this share to the plan's reach.
   private static final double CUTOFF_EXCESS = 0.015;
 
-  /// A cutoff that leaves the plan in doubt is lowered to this part, less a few households.
-  /// Lowering a small one by only one at a time would take a leg for each.
+  /// A cutoff that leaves the plan in doubt is lowered to this part, or to half of that if it left
+  /// no contender, less a few households. Lowering a small one by only one at a time would take a
+  /// leg for each.
   private static final double LOWER_CUTOFF = 0.7;
 
   private static final int FEW_HOUSEHOLDS = 2;
@@ -61,7 +62,7 @@ public final class Follower {
   private final Comparator<Entry> order;
   private final Outcome first;
   private final Supplier<Outcome> counted;
-  private final double degree;
+  private final Gains.Rows rows;
   private final Allowance allowance;
 
   /// Greedy's steps so far.
@@ -70,11 +71,10 @@ public final class Follower {
   /// The steps of the best draft that fills every slot.
   private List<Entry> bestSteps = List.of();
 
-  /// @param degree a guess at the length of the rows that greedy covers
-  public Follower(Context context, Outcome plan, double degree) {
+  private Follower(Context context, Outcome plan, Gains.Rows rows, Allowance allowance) {
     this.context = context;
-    this.degree = degree;
-    allowance = Allowance.raised(context);
+    this.rows = rows;
+    this.allowance = allowance;
     problem = context.problem;
     order = Contenders.order(problem.byName());
     first = plan;
@@ -88,52 +88,92 @@ public final class Follower {
             new Outcome(plan.picks(), Counts.exact(counts.get()), plan.households(), plan.pairs());
   }
 
-  /// The plan or a better one, which is proved unless that would cost too much.
-  public static Outcome check(Context context, Outcome plan) {
-    if (Proof.of(context, plan.picks(), plan.counts()).proved()) {
+  /// The plan or a better one, which is proved unless that would cost too much. It starts only if
+  /// the work should fit: first by the sizes that are at hand, and then by the contenders' own.
+  static Outcome check(Context context, Outcome plan, Gains.Rows rows, Allowance allowance) {
+    Problem problem = context.problem;
+    long cutoff = cutoffOf(problem, plan);
+    double reach = (double) ownReach(problem, plan);
+    double least = Roster.leastLists(problem.pool(), cutoff);
+    allowance.spend(Roster.cost(problem, cutoff));
+    if (!plan.counts().exact()) {
+      allowance.spend(Math.min(rows.cost(reach), sizeOf(context, plan.picks())));
+    }
+    if (!allowance.hasRoomFor(
+        costOfLegs(problem, rows, reach, least) + costOfSprint(context, least))) {
       return plan;
     }
-    return new FollowerGate(context, plan)
-        .admit()
-        .map(degree -> new Follower(context, plan, degree).follow(Proof.PROMISED))
-        .orElse(plan);
+    Roster roster = Roster.of(context, cutoff, rows);
+    double cost =
+        costOfLegs(problem, rows.inPages(context, roster.segments().length), reach, roster.lists())
+            + costOfSprint(context, roster.lists())
+            + Sums.CONTENDER_COST * roster.segments().length;
+    return allowance.hasRoomFor(cost)
+        ? new Follower(context, plan, rows, allowance).follow(roster, Proof.PROMISED)
+        : plan;
   }
 
-  /// The same for a plan that lost its challenge, which needs no gate. It is left to a [Race] if it
-  /// has few picks, or if sprints could hold too few of them.
+  /// The same for a plan that lost its challenge. It is left to a [Race] if it has few picks, or if
+  /// sprints could hold too few of them.
   public static Outcome checkBeaten(Context context, Outcome plan) {
     Problem problem = context.problem;
-    long reach = Arrays.stream(plan.counts().gains()).skip(problem.include().length).sum();
-    double cost = Gains.costToOpen(problem, cutoffOf(problem, plan), problem.meanDegree());
-    double cheap = context.budgets.cheapPairs();
+    var rows = new Gains.Rows(problem.guessHouseholds(), problem.meanDegree());
+    double cost = costToOpen(problem, rows, cutoffOf(problem, plan));
     if (problem.slots() <= FEW_PICKS
-        || SPRINT_PLANS * reach > Sprint.mostPairs(context)
-        || cost > Allowance.MOST_COST * cheap) {
+        || SPRINT_PLANS * ownReach(problem, plan) > Sprint.mostPairs(context)
+        || !Allowance.raised(context).hasRoomFor(cost)) {
       return plan;
     }
-    return new Follower(context, plan, problem.meanDegree())
-        .follow(cost < CHEAP_COST * cheap ? 1 : CLOSE);
+    double share = cost < CHEAP_COST * context.budgets.cheapPairs() ? 1 : CLOSE;
+    return raised(context, plan, rows.degree(), share);
+  }
+
+  /// The same with no test of the work ahead, on [Allowance#raised].
+  ///
+  /// @param degree a guess at the length of the rows that greedy covers
+  /// @param share of greedy's reach
+  public static Outcome raised(Context context, Outcome plan, double degree, double share) {
+    var rows = new Gains.Rows(context.problem.guessHouseholds(), degree);
+    long cutoff = cutoffOf(context.problem, plan);
+    Allowance allowance = Allowance.raised(context);
+    allowance.spend(Roster.cost(context.problem, cutoff));
+    return new Follower(context, plan, rows, allowance)
+        .follow(Roster.of(context, cutoff, rows), share);
   }
 
   /// A guess at what it would cost to follow greedy in place of a draft, in pairs.
   public static double costAfter(Context context, Draft draft) {
+    Problem problem = context.problem;
     double rate = draft.sample().rate();
     long cutoff = (long) (LOWER_CUTOFF * draft.lastGain() / rate);
-    double degree = draft.list().degree();
-    long included = Arrays.stream(draft.covers(), 0, context.problem.include().length).sum();
-    double rows = (double) (draft.covered() - included) / rate * (Race.ROW_COST + degree);
-    return Gains.costToOpen(context.problem, cutoff, degree)
-        + Math.min(rows, USUAL_LEGS * Gains.costOfLists(context.problem.pool(), cutoff))
+    var rows = new Gains.Rows(problem.guessHouseholds(), draft.list().degree());
+    long included = Arrays.stream(draft.covers(), 0, problem.include().length).sum();
+    double reach = (double) (draft.covered() - included) / rate;
+    return Roster.cost(problem, cutoff)
+        + costOfLegs(problem, rows, reach, Roster.mostLists(problem.pool(), cutoff))
         + Race.costOfTarget(context);
   }
 
-  /// Whether a plan like this draft would be followed whatever its rows cost, if ties put it in
-  /// doubt.
-  public static boolean admitsAtOnce(Context context, Draft draft) {
-    double rate = draft.sample().rate();
-    long[] gains = Arrays.stream(draft.covers()).map(gain -> Math.round(gain / rate)).toArray();
-    return new FollowerGate(context, draft.outcome(draft.picks(), Counts.exact(gains)))
-        .admitsAtOnce();
+  /// What counting the contenders costs, and then summing all that a plan's own steps reach.
+  private static double costOfLegs(Problem problem, Gains.Rows rows, double reach, double lists) {
+    return Gains.costToOpen(problem, rows, lists) + Math.min(rows.cost(reach), USUAL_LEGS * lists);
+  }
+
+  private static double costOfSprint(Context context, double lists) {
+    return Sprint.PAIR_COST * Math.min(lists, Sprint.mostPairs(context));
+  }
+
+  private static double costToOpen(Problem problem, Gains.Rows rows, long cutoff) {
+    return Roster.cost(problem, cutoff)
+        + Gains.costToOpen(problem, rows, Roster.mostLists(problem.pool(), cutoff));
+  }
+
+  private static long ownReach(Problem problem, Outcome plan) {
+    return Arrays.stream(plan.counts().gains()).skip(problem.include().length).sum();
+  }
+
+  private static double sizeOf(Context context, int[] segments) {
+    return Arrays.stream(segments).mapToDouble(context::sizeAtMost).sum();
   }
 
   /// Whether the pool's mean segment is like both some picks and its largest segments.
@@ -141,11 +181,13 @@ public final class Follower {
     Candidates pool = context.problem.pool();
     int[] largest = SegmentLists.first(pool.largest(), context.problem.slots());
     return 2 * pool.pairsAtMost() / (double) pool.count()
-        >= Math.max(FollowerGate.meanSize(context, picks), FollowerGate.meanSize(context, largest));
+        >= Math.max(
+            sizeOf(context, picks) / Math.max(1, picks.length),
+            sizeOf(context, largest) / Math.max(1, largest.length));
   }
 
   /// See [#CUTOFF_EXCESS].
-  static long cutoffOf(Problem problem, Outcome plan) {
+  private static long cutoffOf(Problem problem, Outcome plan) {
     long[] own =
         Arrays.stream(plan.counts().gains()).skip(problem.include().length).sorted().toArray();
     long[] steps = new long[Math.max(problem.slots(), own.length)];
@@ -159,18 +201,20 @@ public final class Follower {
   }
 
   /// The best plan that it knows, once that has a share of greedy's reach or the work is spent.
-  public Outcome follow(double share) {
-    long cutoff = cutoffOf(problem, first);
-    allowance.spend(Gains.costToOpen(problem, cutoff, degree));
+  private Outcome follow(Roster roster, double share) {
+    long cutoff = roster.cutoff();
+    allowance.spend(
+        Gains.costToOpen(problem, rows.inPages(context, roster.segments().length), roster.lists()));
+    boolean isCheap = roster.lists() < CHEAP_COST * context.budgets.cheapPairs();
     int[] picks = SegmentLists.without(first.picks(), problem.include());
     int[] guess = picks.length <= FEW_PICKS ? picks : new int[0];
-    Gains gains = new Gains(context, open(), cutoff, degree, guess);
+    Gains gains = new Gains(context, open(), roster, rows, guess);
     taken.addAll(gains.confirmed);
     if (!taken.isEmpty() && isShown(share, gains, Long.MAX_VALUE)) {
       return best();
     }
     double budget = allowance.firstSprint(gains.costToCover((double) first.counts().reach()));
-    for (int legs = 1; ; legs++, budget *= 2) {
+    for (int legs = 1; ; legs++) {
       Gains.Leaders racers = gains.leaders(Math.min(budget, Sprint.mostPairs(context)));
       List<Entry> draft = sprint(racers);
       List<Entry> sure =
@@ -180,7 +224,7 @@ public final class Follower {
         bestSteps = Stream.concat(taken.stream(), draft.stream()).toList();
       }
       boolean rising = (double) best().counts().reach() > RISING * (double) earlier;
-      double wanted = rising ? Math.max(share, CLOSE) : share;
+      double wanted = Math.max(share, isCheap && isBeaten() ? 1 : rising ? CLOSE : 0);
       Audience before = open();
       taken.addAll(sure);
       long next = racers.outsider().gain();
@@ -191,22 +235,34 @@ public final class Follower {
         return best();
       }
       if (racers.entries().size() < gains.size()) {
-        if (!allowance.affords(gains.costToCover((double) sum(sure)))) {
+        double cost = gains.costToCover((double) sum(sure));
+        if (!allowance.affords(cost)) {
           return best();
         }
-        gains.cover(before.within(segmentsOf(sure)), (double) sum(sure));
+        // The rows that greedy covers can be far longer than the target's.
+        long pairs = gains.cover(before.within(segmentsOf(sure)), (double) sum(sure));
+        allowance.spend(Math.max(0, (double) pairs - cost));
+        budget = allowance.nextSprint(budget, (double) left() / Math.max(1, sure.size()), cost);
         if (isShown(wanted, gains, next)) {
           return best();
         }
       } else {
-        cutoff = Math.max(0, (long) (LOWER_CUTOFF * (double) cutoff) - FEW_HOUSEHOLDS);
+        double lower = gains.size() == 0 ? LOWER_CUTOFF / 2 : LOWER_CUTOFF;
+        cutoff = Math.max(0, (long) (lower * (double) cutoff) - FEW_HOUSEHOLDS);
         if (!allowance.affords(
-            Gains.costToOpen(problem, cutoff, degree) + gains.costToCover((double) sum(taken)))) {
+            costToOpen(problem, rows, cutoff) + gains.costToCover((double) sum(taken)))) {
           return best();
         }
-        gains = new Gains(context, open(), cutoff, degree, new int[0]);
+        gains = new Gains(context, open(), Roster.of(context, cutoff, rows), rows, new int[0]);
+        budget *= 2;
       }
     }
+  }
+
+  /// Whether a sprint has shown that a finished plan's ties mattered.
+  private boolean isBeaten() {
+    return first.standing() == Outcome.Standing.SOUND
+        && (double) best().counts().reach() >= Guard.SIGN * (double) counted.get().counts().reach();
   }
 
   /// Greedy among some contenders, for all the steps that are left.
@@ -216,7 +272,8 @@ public final class Follower {
       // Only the best contender is ever too large to hold, and its gain is known.
       return racers;
     }
-    allowance.spend(Allowance.costOfColumns((double) sum(racers), racers.size()));
+    allowance.spend(
+        Allowance.costOfColumns(Sprint.PAIR_COST * (double) sum(racers), racers.size()));
     Sprint.Result draft = new Sprint(context, racers).draft(open(), left());
     long more =
         Gains.mostOf(problem.slots(), draft.gainsLeft(), leaders.outsider().gain(), Long.MAX_VALUE);

@@ -4,12 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import reach.plan.Best;
-import reach.plan.Candidates;
 import reach.plan.Context;
-import reach.plan.Memory;
 import reach.plan.Problem;
 import reach.plan.SegmentLists;
 import reach.plan.SizeTable;
@@ -20,12 +17,6 @@ import reach.question.Question;
 /// What a [Follower]'s contenders add: the candidates that add more than a *cutoff*. The groups sum
 /// the households, so no row is sent. For one thread.
 final class Gains {
-  /// A number and a gain, and the same again while they are ranked.
-  private static final int BYTES_EACH = 16;
-
-  /// More would not fit a plan's memory beside a sprint.
-  private static final int MOST_CONTENDERS = 12_000_000;
-
   /// One sprint holds all the contenders if they cost this many times
   /// [reach.plan.Budgets#cheapPairs]. Their sizes then need no count.
   private static final double LAST_SPRINT = 24;
@@ -36,6 +27,23 @@ final class Gains {
 
   /// The best contenders, ascending, and one that no other candidate comes before.
   record Leaders(List<Entry> entries, Entry outsider) {}
+
+  /// The target's households that no included segment covers, and the length of their rows.
+  record Rows(double households, double degree) {
+    /// What reading so many costs, in pairs.
+    double cost(double count) {
+      return count * (Race.ROW_COST + degree);
+    }
+
+    double cost() {
+      return cost(households);
+    }
+
+    /// The same rows, as often as a count of so many segments reads them.
+    Rows inPages(Context context, long segments) {
+      return new Rows(households * Math.ceilDiv(segments, context.budgets.pageWeight()), degree);
+    }
+  }
 
   /// No other candidate adds more.
   final long cutoff;
@@ -57,27 +65,17 @@ final class Gains {
   /// Counts what the candidates add among some open households.
   ///
   /// @param guess at greedy's next picks, which the same count may confirm
-  Gains(Context context, Audience open, long cutoff, double degree, int[] guess) {
+  Gains(Context context, Audience open, Roster roster, Rows rows, int[] guess) {
     this.context = context;
-    this.cutoff = cutoff;
-    sums = new Sums(context, degree);
+    cutoff = roster.cutoff();
+    sums = new Sums(context, rows.degree());
     problem = context.problem;
-    Candidates pool = problem.pool();
-    Optional<int[]> large = pool.largerThan((double) cutoff);
-    Optional<int[]> named =
-        large.isPresent() || startsFromSizes(problem)
-            ? large
-            : SampledContenders.above(context, cutoff);
-    context.memory.hold(Memory.Use.RACE, BYTES_EACH * countOf(pool, named));
-    segments = named.orElseGet(() -> pool.all().toArray());
+    segments = roster.segments();
     boolean narrow = 2 * problem.targetBound() < (double) problem.population();
     double sprint = (narrow ? LAST_SPRINT_OF_FEW : 1) * lastSprint(context);
-    boolean few = large.isPresent() && costOfLists(pool, large) <= sprint;
+    boolean few = roster.hasSizes(problem.pool()) && roster.lists() <= sprint;
     if (few || startsFromSizes(problem)) {
-      gains =
-          sums.inPages(
-              segments,
-              some -> large.isPresent() ? context.sizes(some) : context.source.sizes(some).get());
+      gains = roster.knownSizes(context, sums);
       dropPoor();
       if (!few && !open.isEveryone()) {
         cover(Audience.EVERYONE.within(open.noneOf()), closedHouseholds(problem));
@@ -85,19 +83,19 @@ final class Gains {
     } else if (guess.length > 0
         && (guess.length + 1L) * (guess.length + segments.length) <= Question.Shares.MAX_LABELS) {
       gains = new int[segments.length];
-      countAlong(open, guess);
+      countAlong(open, rows.households(), guess);
     } else {
-      gains = sums.of(open, problem.guessHouseholds(), segments);
+      gains = sums.of(open, rows.households(), segments);
       dropPoor();
     }
   }
 
   /// Counts every gain at every step of a guess, and takes its steps while they lead.
-  private void countAlong(Audience open, int[] guess) {
+  private void countAlong(Audience open, double households, int[] guess) {
     int[] others = SegmentLists.without(segments, guess);
     var question = new Question.Shares(open, guess, others, context.circle);
     int[] racers = SegmentLists.join(guess, others);
-    double cost = sums.costAtGroups(problem.guessHouseholds(), racers);
+    double cost = sums.costAtGroups(households, racers);
     long[] shares = Race.ask(context, question, cost, /* background= */ false);
     long[] left = new long[racers.length];
     for (int label = 0; label < shares.length; label++) {
@@ -124,33 +122,14 @@ final class Gains {
     dropPoor();
   }
 
-  /// A guess at what the constructor costs, in pairs.
-  static double costToOpen(Problem problem, long cutoff, double degree) {
-    Optional<int[]> large = problem.pool().largerThan((double) cutoff);
-    if (countOf(problem.pool(), large) > MOST_CONTENDERS) {
-      return Double.POSITIVE_INFINITY;
-    }
-    double rows = startsFromSizes(problem) ? closedHouseholds(problem) : problem.guessHouseholds();
-    return Math.min(rows * (Race.ROW_COST + degree), costOfLists(problem.pool(), large))
-        + Sums.CONTENDER_COST * (double) countOf(problem.pool(), large);
-  }
-
-  private static long countOf(Candidates pool, Optional<int[]> some) {
-    return some.map(listed -> (long) listed.length).orElse(pool.count());
-  }
-
-  static double costOfLists(Candidates pool, long cutoff) {
-    return costOfLists(pool, pool.largerThan((double) cutoff));
-  }
-
-  private static double costOfLists(Candidates pool, Optional<int[]> some) {
-    return some.map(listed -> Arrays.stream(listed).mapToLong(pool::sizeBound).sum())
-        .map(pairs -> (double) pairs + Race.LIST_COST * (double) countOf(pool, some))
-        .orElseGet(() -> Race.costOfLists(pool));
+  /// What the constructor costs, if the contenders' lists cost so many pairs.
+  static double costToOpen(Problem problem, Rows rows, double lists) {
+    double households = startsFromSizes(problem) ? closedHouseholds(problem) : rows.households();
+    return Math.min(rows.cost(households), lists);
   }
 
   /// Whether it is less work to count the households outside the target.
-  private static boolean startsFromSizes(Problem problem) {
+  static boolean startsFromSizes(Problem problem) {
     return !problem.audience().isSelective()
         && problem.population() < Integer.MAX_VALUE
         && 2 * closedHouseholds(problem) < (double) problem.population();
@@ -170,11 +149,13 @@ final class Gains {
     return sums.cost(households, segments);
   }
 
-  /// Takes about so many newly covered households from their segments.
-  void cover(Audience covered, double households) {
+  /// Takes about so many newly covered households from their segments, and returns how many pairs
+  /// that was.
+  long cover(Audience covered, double households) {
     int[] held = sums.of(covered, households, segments);
     Arrays.setAll(gains, place -> gains[place] - held[place]);
     dropPoor();
+    return Arrays.stream(held).asLongStream().sum();
   }
 
   private void dropPoor() {

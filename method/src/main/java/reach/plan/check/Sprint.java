@@ -22,7 +22,7 @@ import reach.sketch.Sketch;
 /// two. This settles any number, at the cost of moving the pairs.
 final class Sprint {
   /// Fetching a pair and picking on it costs as much as counting this many on the shards.
-  private static final double PAIR_COST = 5;
+  static final double PAIR_COST = 5;
 
   /// Greedy's gains are floats, which hold no larger whole number.
   private static final int MAX_PAIRS = 1 << 24;

@@ -30,9 +30,6 @@ final class Ties {
   /// Rivals in one region share this many times more than chance gives in the whole target.
   private static final double LOCAL = 4;
 
-  /// The first peeling has the likes of picks that are so few and still matter.
-  private static final int FEW_REGIONS = 12;
-
   /// A segment with this share of what the picks gain on average could replace a later one.
   private static final double LIKE_GAIN = 0.8;
 
@@ -99,17 +96,13 @@ final class Ties {
     }
   }
 
-  /// Adds a second kind of loss, if it is over `least` in many regions, and says whether it was.
+  /// Adds a second kind of loss, if it is over `least`, and says whether it was.
   ///
   /// A region's other segments may lose so much to its pick that the next slot goes elsewhere. No
   /// picks then overlap, but a family could still win what that pick adds over the last one.
   boolean addDisplaced(double least) {
-    if (lost.length <= FEW_REGIONS) {
-      return false;
-    }
     long[] displaced = displaced(LOCAL);
-    if ((double) Arrays.stream(displaced).sum() < least * draft.value()
-        || bearers(displaced) <= FEW_REGIONS) {
+    if ((double) Arrays.stream(displaced).sum() < least * draft.value()) {
       return false;
     }
     Arrays.setAll(lost, step -> lost[step] + displaced[step]);
@@ -119,7 +112,7 @@ final class Ties {
   /// Both kinds of loss in any number of regions, as a share of the draft's reach. In one or two
   /// regions, rivals share no more than chance gives.
   double stakeWithDisplaced() {
-    long displaced = lost.length == 0 ? 0 : Arrays.stream(displaced(/* local= */ 0)).sum();
+    long displaced = Arrays.stream(displaced(/* local= */ 0)).sum();
     return stake() + (double) displaced / Math.max(1, draft.value());
   }
 
@@ -129,6 +122,9 @@ final class Ties {
   private long[] displaced(double local) {
     int steps = lost.length;
     long[] displaced = new long[steps];
+    if (steps == 0) {
+      return displaced;
+    }
     int[] shared = new int[steps + 1];
     double covered = (double) draft.covered();
     BitSet picked = new BitSet();
@@ -186,12 +182,8 @@ final class Ties {
 
   /// About how many picks bear most of that loss.
   double losers() {
-    return bearers(lost);
-  }
-
-  private static double bearers(long[] losses) {
-    double sum = (double) Arrays.stream(losses).sum();
-    double squares = Arrays.stream(losses).mapToDouble(one -> (double) one * one).sum();
+    double sum = (double) Arrays.stream(lost).sum();
+    double squares = Arrays.stream(lost).mapToDouble(one -> (double) one * one).sum();
     return sum * sum / Math.max(1, squares);
   }
 

@@ -186,13 +186,13 @@ final class Drafter {
     if (last.field() instanceof Field.Rows) {
       return afterRows(sampler, blocks, doubt, rate, room);
     }
-    int[] list = SegmentLists.join(picks, blocks.contenders(context, Widener.CLOSE).best(room));
+    int[] list = SegmentLists.join(picks, blocks.contenders(context, Blocks.CLOSE).best(room));
     int[] all = draft.list().segments;
     if (last.field() instanceof Field.Largest
         && sketcher.sizes(list) > NEARLY_ALL * sketcher.sizes(all)) {
       return sketcher.columns(sampler, all, rate, last.field());
     }
-    Field field = Doubt.narrowed(context, draft, last.field(), blocks.leastGains(Widener.CLOSE));
+    Field field = Doubt.narrowed(context, draft, last.field(), blocks.leastGains(Blocks.CLOSE));
     // The others lost to the last picks, which says nothing of new ones. A draft that turns to a
     // family needs the members that the last one had no use for.
     while (true) {
@@ -202,7 +202,7 @@ final class Drafter {
       if (ahead.length == 0 || next.draft().sample().cutShort()) {
         return next;
       }
-      int[] close = retraced.contenders(context, Widener.CLOSE).best(all.length);
+      int[] close = retraced.contenders(context, Blocks.CLOSE).best(all.length);
       list = SegmentLists.join(list, close);
     }
   }

@@ -7,6 +7,7 @@ import reach.plan.Outcome;
 import reach.plan.Problem;
 import reach.plan.ReachCounter;
 import reach.plan.SegmentLists;
+import reach.plan.check.Allowance;
 import reach.plan.check.Follower;
 import reach.plan.check.Guard;
 import reach.plan.check.Proof;
@@ -63,7 +64,7 @@ final class Handover {
     return following < Math.min(limit, SCREENS * cost)
         || (covered < MOST_COVERED
             && Follower.isCrowd(context, draft.ownPicks())
-            && (following < limit || Follower.admitsAtOnce(context, draft))
+            && new Allowance(context).hasRoomFor(following)
             && Guard.stake(context, draft) >= MUCH_AT_STAKE);
   }
 
@@ -96,7 +97,7 @@ final class Handover {
   Optional<Outcome> follow(Outcome start) {
     tried = true;
     context.memory.dropSamples();
-    Outcome plan = new Follower(context, start, degree).follow(Proof.PROMISED);
+    Outcome plan = Follower.raised(context, start, degree, Proof.PROMISED);
     context.memory.dropSamples();
     return Optional.of(plan).filter(_ -> Proof.of(context, plan.picks(), plan.counts()).proved());
   }

@@ -22,9 +22,6 @@ import reach.plan.screen.Unread;
 
 /// Brings in the segments that a draft's list may lack. For one plan.
 final class Widener {
-  /// A listed segment stays if it came within this many deviations of a pick.
-  static final double CLOSE = 2;
-
   /// A screen names this many suspects for each slot, and these besides.
   private static final int SUSPECTS_PER_SLOT = 3;
 
@@ -113,7 +110,7 @@ final class Widener {
         SegmentLists.join(
             picks,
             blocks
-                .contenders(context, CLOSE)
+                .contenders(context, Blocks.CLOSE)
                 .best((int) (breadth * KEPT_PER_SLOT * draft.slots()) + KEPT_BESIDES));
     Screen screen = new Screen(context, blocks, effort, rate);
     // The suspects may cost as much as the rows that named them.
@@ -195,7 +192,7 @@ final class Widener {
       int[] close =
           afterLeaders
               ? draft.list().segments
-              : blocks.contenders(context, CLOSE).best((int) (KEPT_OF_WIDE * width));
+              : blocks.contenders(context, Blocks.CLOSE).best((int) (KEPT_OF_WIDE * width));
       kept = SegmentLists.join(kept, close);
     }
     int[] best = suspects.best(width);
@@ -256,7 +253,7 @@ final class Widener {
             .toArray();
     boolean complete =
         leftOut == Double.NEGATIVE_INFINITY
-            && draft.lastGain() - CLOSE * Math.sqrt(draft.lastGain()) >= fewest;
+            && draft.lastGain() - Blocks.CLOSE * Math.sqrt(draft.lastGain()) >= fewest;
     int[] picks = draft.ownPicks();
     int stronger = picks.length + (int) (STRONGER * (list.length - picks.length));
     return new Field.Screened(

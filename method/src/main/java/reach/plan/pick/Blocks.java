@@ -17,6 +17,9 @@ public record Blocks(Draft draft, int[] ends, double[] bars) {
   /// A segment that is this many deviations under every bar is not worth another look.
   public static final double FAR = 3.5;
 
+  /// A listed segment stays if it came within this many deviations of a pick.
+  public static final double CLOSE = 2;
+
   /// A block ends where gains have fallen to this share of its first, or the steps have grown by
   /// half.
   private static final double FALL = 0.88;

@@ -142,7 +142,7 @@ class RaceTest {
     Outcome plan =
         problem.slots() == 0 || problem.pool().count() == 0
             ? start
-            : new Follower(context, start, problem.meanDegree()).follow(2);
+            : Follower.raised(context, start, problem.meanDegree(), 2);
     return new Followed(plan, context.ceiling.greedy());
   }
 
