@@ -8,9 +8,10 @@ import java.util.List;
 /// @param score the least that is of use
 /// @param money what the slots have to spend
 /// @param shared how many of a segment's households other picks may pay for
-record Bar(double worth, double score, double money, int slots, double shared) {
+/// @param fewest a segment needs more households than this, whatever it scores
+record Bar(double worth, double score, double money, int slots, double shared, double fewest) {
   Bar(double worth, double score, double money, int slots) {
-    this(worth, score, money, slots, 0);
+    this(worth, score, money, slots, 0, 0);
   }
 
   /// The least that a segment adds to the cost.
@@ -24,7 +25,7 @@ record Bar(double worth, double score, double money, int slots, double shared) {
 
   /// The size that a segment of this price must exceed, which is infinite if none could pass.
   double leastSize(int price) {
-    double least = score / (1 - price / worth);
+    double least = Math.max(fewest, score / (1 - price / worth));
     return price < worth && least * price <= money ? least : Double.POSITIVE_INFINITY;
   }
 
@@ -40,18 +41,22 @@ record Bar(double worth, double score, double money, int slots, double shared) {
 
   /// With room for what the next sample may show.
   Bar lowered() {
-    return new Bar(1.05 * worth, 0.85 * score, 1.05 * money, slots, 1.15 * shared);
+    return new Bar(1.05 * worth, 0.85 * score, 1.05 * money, slots, 1.15 * shared, fewest);
   }
 
   Bar withWorth(double other) {
-    return new Bar(other, score, money, slots, shared);
+    return new Bar(other, score, money, slots, shared, fewest);
   }
 
   Bar withMore(double freed) {
-    return new Bar(worth, score, money + freed, slots, shared);
+    return new Bar(worth, score, money + freed, slots, shared, fewest);
   }
 
   Bar sharing(double households) {
-    return new Bar(worth, score, money, slots, households);
+    return new Bar(worth, score, money, slots, households, fewest);
+  }
+
+  Bar largerThan(double households) {
+    return new Bar(worth, score, money, slots, shared, households);
   }
 }

@@ -3,6 +3,7 @@ package reach.plan.budget;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import reach.api.Billing;
 import reach.plan.Bill;
 import reach.plan.Context;
 import reach.plan.CostCounter;
@@ -71,6 +72,12 @@ final class Fitter {
     return WorthSearch.YARDSTICK * (double) budget - (double) included.cost();
   }
 
+  /// The yardstick's run at a worth picks only segments that cost less than this. Under `lowest`
+  /// billing, they may be worth it for what they take off the included ones.
+  double dearestAt(double worth) {
+    return tariff().billing() == Billing.LOWEST ? Math.max(worth, included.highest()) : worth;
+  }
+
   /// Has later searches correct their samples, as in [PricedGreedy].
   void correctBy(IntToLongFunction gains) {
     exactGains = gains;
@@ -84,6 +91,13 @@ final class Fitter {
     return search(list, new int[0], guess, thorough);
   }
 
+  /// No search, but only the yardstick's run at one worth, and the same with all of the money.
+  PricedDraft atWorth(Shortlist list, double worth) {
+    PricedGreedy greedy = greedy(list);
+    var search = WorthSearch.at(greedy, worths, money(), yardstick(), worth);
+    return new PricedDraft(list, greedy, search, included, context.problem.slots());
+  }
+
   /// A search in which near ties go to some segments.
   PricedDraft favouring(int[] favoured, Shortlist list, double guess) {
     return search(list, favoured, guess, /* thorough= */ false);
@@ -91,7 +105,7 @@ final class Fitter {
 
   private PricedDraft search(Shortlist list, int[] favoured, double guess, boolean thorough) {
     var greedy = new PricedGreedy(context, counter.tariff(), list, exactGains, favoured);
-    var search = new WorthSearch(greedy, worths, money(), yardstick(), guess);
+    var search = WorthSearch.from(greedy, worths, money(), yardstick(), guess);
     if (thorough) {
       // A small pool and its included segments may each have that many pairs.
       search.addYardstick(list.pairs() > 2L * context.budgets.cheapPairs());
@@ -179,10 +193,16 @@ final class Fitter {
     return gain * Math.min(share, usable) - (double) (best.reach() - included.reach());
   }
 
+  /// The best run may have been far from the worth that spends the budget, so it is made too.
   private Run again(PricedDraft draft, double money) {
-    return new WorthSearch(
-            draft.greedy(), worths, money, WorthSearch.YARDSTICK * money, draft.search().worth())
-        .best();
+    WorthSearch last = draft.search();
+    var search =
+        WorthSearch.from(
+            draft.greedy(), worths, money, WorthSearch.YARDSTICK * money, last.worth());
+    if (search.best().gain() < last.best().gain() * Math.min(1, money / money())) {
+      search.offer(draft.greedy().run(last.best().worth(), money, /* barredByAny= */ false));
+    }
+    return search.best();
   }
 
   private Bill count(Run run) {

@@ -9,6 +9,8 @@ import java.util.function.IntToDoubleFunction;
 ///
 /// @param money what the yardstick has to spend
 record Giants(List<Giant> all, double money, int slots) {
+  static final Giants NONE = new Giants(List.of(), Double.POSITIVE_INFINITY, 0);
+
   record Giant(double households, int price) {}
 
   /// With those of some more segments that are too dear.

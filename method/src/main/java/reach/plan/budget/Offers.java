@@ -2,10 +2,12 @@ package reach.plan.budget;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import reach.plan.Best;
@@ -61,6 +63,36 @@ record Offers(
     return new Offers(segments, prices, others, kinds, byName);
   }
 
+  /// Those of them that pass a test, without their kinds.
+  Offers only(IntPredicate isWanted) {
+    int[] places =
+        IntStream.range(0, segments.length).filter(at -> isWanted.test(segments[at])).toArray();
+    float[] theirs = new float[places.length];
+    for (int i = 0; i < places.length; i++) {
+      theirs[i] = households[places[i]];
+    }
+    int[] some = Arrays.stream(places).map(place -> prices[place]).toArray();
+    return new Offers(segmentsAt(places), some, theirs, new int[0], byName);
+  }
+
+  /// These, and those of some others that are not among them, without their kinds.
+  Offers before(Offers others) {
+    var own = new IntOpenHashSet(segments);
+    Offers rest = others.only(segment -> !own.contains(segment));
+    int count = segments.length + rest.segments.length;
+    var all =
+        new Offers(
+            Arrays.copyOf(segments, count),
+            Arrays.copyOf(prices, count),
+            Arrays.copyOf(households, count),
+            new int[0],
+            byName);
+    System.arraycopy(rest.segments, 0, all.segments, segments.length, rest.segments.length);
+    System.arraycopy(rest.prices, 0, all.prices, segments.length, rest.segments.length);
+    System.arraycopy(rest.households, 0, all.households, segments.length, rest.segments.length);
+    return all;
+  }
+
   /// Up to `count` that seem to fit, by falling score.
   int[] best(Bar bar, int count) {
     return segmentsAt(withinMeans(bestPlaces(bar, count), bar));
@@ -101,12 +133,21 @@ record Offers(
   }
 
   private int[] bestPlaces(Bar bar, int count) {
-    // The bits of floats that are not negative sort as the floats do.
-    int[] scores = new int[segments.length];
+    float[] scores = new float[segments.length];
     for (int place = 0; place < scores.length; place++) {
-      float score = isOfUse(place, bar) ? (float) bar.scoreOf(households[place], prices[place]) : 0;
-      scores[place] = Float.floatToRawIntBits(score);
+      scores[place] =
+          isOfUse(place, bar) ? (float) bar.scoreOf(households[place], prices[place]) : 0;
     }
+    return highest(scores, count);
+  }
+
+  /// The places of up to `count` with the highest of some scores, in order and without those of 0.
+  ///
+  /// @param each by place, and not negative
+  int[] highest(float[] each, int count) {
+    // The bits of floats that are not negative sort as the floats do.
+    int[] scores = new int[each.length];
+    Arrays.setAll(scores, place -> Float.floatToRawIntBits(each[place]));
     int least = Math.max(1, SizeTable.sizeAtRank(scores, scores.length, count));
     Best best =
         new Best(count, (a, b) -> scores[a] != scores[b] ? scores[b] - scores[a] : inOrder(a, b));

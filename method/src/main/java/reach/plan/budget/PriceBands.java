@@ -58,6 +58,9 @@ public final class PriceBands {
 
   private final int[] cellSmallest = new int[BANDS * CELLS_IN_A_BAND];
 
+  /// For each cell, the least price of any of its segments.
+  private final int[] cellCheapest = new int[BANDS * CELLS_IN_A_BAND];
+
   /// The pool's least positive price, and its greatest.
   private int cheapest = Tariff.MAX_PRICE;
 
@@ -107,6 +110,7 @@ public final class PriceBands {
     Arrays.setAll(cells, cell -> new Cell(room(cell % CELLS_IN_A_BAND, problem.slots())));
     int[] floors = new int[cells.length];
     Arrays.fill(cellSmallest, Integer.MAX_VALUE);
+    Arrays.fill(cellCheapest, Integer.MAX_VALUE);
     all.forEach(
         pool,
         (some, theirSizes, count) -> {
@@ -115,6 +119,7 @@ public final class PriceBands {
             notePrice(price);
             int cell = cell(price, theirSizes[i]);
             cellSmallest[cell] = Math.min(cellSmallest[cell], theirSizes[i]);
+            cellCheapest[cell] = Math.min(cellCheapest[cell], price);
             if (theirSizes[i] >= floors[cell] && (double) price * theirSizes[i] <= dearest) {
               floors[cell] = cells[cell].offer(some[i], theirSizes[i]);
             }
@@ -156,6 +161,28 @@ public final class PriceBands {
       households[place] = (float) (share * sizes[place]);
     }
     return new Offers(segments, prices, households, new int[0], byName);
+  }
+
+  /// Of every candidate that could be picked, by its whole size. Each cell's bound stands for all
+  /// that it left out.
+  Headroom headroom() {
+    int[] noted =
+        IntStream.range(0, sizes.length)
+            .filter(place -> (double) prices[place] * sizes[place] <= dearest)
+            .toArray();
+    int[] cells = IntStream.range(0, cellCutoffs.length).filter(c -> cellCutoffs[c] > 0).toArray();
+    return new Headroom(
+        joined(noted, sizes, cells, cellCutoffs),
+        joined(noted, prices, cells, cellCheapest),
+        _ -> 0,
+        noted.length);
+  }
+
+  private static int[] joined(int[] places, int[] byPlace, int[] cells, int[] byCell) {
+    return IntStream.concat(
+            Arrays.stream(places).map(place -> byPlace[place]),
+            Arrays.stream(cells).map(cell -> byCell[cell]))
+        .toArray();
   }
 
   /// No candidate that could be picked costs less.

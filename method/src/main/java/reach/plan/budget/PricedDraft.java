@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import reach.plan.Bill;
+import reach.plan.Memory;
 import reach.plan.SegmentLists;
 import reach.plan.pick.Shortlist;
 
@@ -19,8 +20,18 @@ record PricedDraft(
   /// A pick with this share of the reach decides what else fits.
   private static final double MAJOR = 0.2;
 
+  /// A sample that overstates the reach by more than this share is not the last.
+  static final double MAX_OVERFIT = 0.03;
+
+  /// The plan that ignores costs is the answer if it fits, unless it is this share behind.
+  static final double BEHIND = 0.02;
+
   int[] picks() {
-    return SegmentLists.join(included.segments(), search.best().picks());
+    return picksOf(search.best());
+  }
+
+  int[] picksOf(Run run) {
+    return SegmentLists.join(included.segments(), run.picks());
   }
 
   /// The picks that another plan is likely to start with. Where single picks are much of the
@@ -52,7 +63,29 @@ record PricedDraft(
 
   /// At least 1, since shares of it are taken.
   double reach() {
-    return Math.max(1, (double) included.reach() + search.best().gain());
+    return reachOf(search.best());
+  }
+
+  double reachOf(Run run) {
+    return Math.max(1, (double) included.reach() + run.gain());
+  }
+
+  /// The least that the answer should reach, once the picks have been counted and fitted.
+  double secured() {
+    Run best = search.best();
+    double fitted = (double) included.reach() + search.shareKept(best) * best.gain();
+    return secured(list.sample.isWhole() ? fitted : (1 - MAX_OVERFIT) * fitted);
+  }
+
+  /// The same, if picks that fit are known to reach so much.
+  double secured(double reach) {
+    return search.isLoose() ? (1 - BEHIND) * reach : reach;
+  }
+
+  /// Reserves its list and rows again, after others have had their room.
+  void reserve(Memory memory) {
+    memory.hold(Memory.Use.SAMPLE, list.bytes());
+    memory.hold(Memory.Use.PRICED, PricedGreedy.bytesFor(list));
   }
 
   /// The standard deviation of [#reach].
@@ -70,25 +103,18 @@ record PricedDraft(
     return bars().stream().map(Bar::lowered).toList();
   }
 
-  /// The same, with those of all the yardstick's runs. One pick of any of them may start a family.
-  List<Bar> everyBar(Giants giants) {
-    return Stream.concat(
-            lowerBars().stream(),
-            search.yardstickRuns(giants).stream()
-                .map(Run::worth)
-                .filter(this::mindsTies)
-                .map(this::barAt))
-        .toList();
+  /// The same, with those of some of the yardstick's runs.
+  List<Bar> everyBar(List<Run> runs) {
+    return Stream.concat(lowerBars().stream(), barsOf(runs).stream()).toList();
   }
 
-  /// Whether ties may decide what the yardstick's run at a worth reaches.
-  boolean mindsTies(double worth) {
-    return !search.spendsEarly(worth, slots);
+  List<Bar> barsOf(List<Run> runs) {
+    return runs.stream().map(run -> barAt(run.worth())).toList();
   }
 
   /// The lowered bar of the yardstick's run at a worth.
   Bar barAt(double worth) {
-    return search.yardstickBar(worth, slots, NEGLIGIBLE * reach()).lowered();
+    return search.runBar(worth, slots, NEGLIGIBLE * reach()).lowered();
   }
 
   /// About how many pairs the whole columns of some listed segments have.

@@ -3,15 +3,15 @@ package reach.plan.budget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,50 +21,40 @@ import reach.plan.Memory;
 import reach.plan.Problem;
 import reach.plan.SegmentLists;
 import reach.plan.check.Allowance;
-import reach.plan.check.FollowerGate;
 import reach.plan.check.Proof;
 import reach.plan.check.Sums;
 import reach.plan.pick.Shortlist;
 import reach.question.Audience;
 
 /// Follows the yardstick's runs as a [reach.plan.check.Follower] follows plain greedy, with the
-/// same [Sums] and [Allowance]. For one plan.
+/// same [Sums]. A [Course] says which it can afford. For one plan.
 ///
 /// Each run has a [Trail]. One *leg* serves them all: it fetches the whole columns of their
 /// leaders, and makes each run on those. The steps that lead every other rival are the yardstick's
 /// own, and the groups sum the households that they cover. A run is left once it ends, or once the
 /// best draft has 95% of what it could reach. See journal/priced-follower.md.
 final class PricedFollower {
-  /// The largest sprint must hold this many times the pairs of the draft's picks.
+  /// The largest sprint must hold this many times the pairs of a run's picks.
   private static final int SPRINT_PLANS = 3;
 
-  /// There may be this many times [reach.plan.Budgets#hugePool] rivals once they are counted, and
-  /// this many before.
+  /// Making a run on whole columns costs about this many pairs for each of its picks'.
+  private static final int RUN_COST = 4;
+
+  /// There is room for this many times [reach.plan.Budgets#hugePool] rivals once they are counted,
+  /// and this many before.
   private static final int MOST_RIVALS = 2;
 
   private static final int MOST_COUNTED = 25;
 
-  /// A plan that ignores costs may replace the best draft from 2% behind, so that needs this share.
-  private static final double CLOSE = 0.97;
-
-  /// Where runs are dear, the worths of those that are followed differ by this factor.
-  private static final double APART = 1.25;
-
-  sealed interface Result {}
-
-  /// No run is left that could be far ahead of this draft, which is on whole columns.
-  record Settled(PricedDraft best) implements Result {}
-
-  /// Following was too dear to start or to finish.
-  ///
-  /// @param picks the best that it found, if it started
-  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  record Unsettled(int[] picks) implements Result {}
-
-  private static final Result REFUSED = new Unsettled(new int[0]);
+  /// The draft may spend all of the budget, so only a run that reaches this many times as much
+  /// replaces it.
+  private static final double AHEAD = 1 / WorthSearch.YARDSTICK;
 
   /// The steps of a run that one leg made sure.
   private record Stride(Trail trail, List<Run.Step> steps) {}
+
+  /// A run's worth, and the whole columns of its picks and of the segments that every list has.
+  private record Leader(double worth, Shortlist list) {}
 
   private final Context context;
   private final Problem problem;
@@ -72,7 +62,7 @@ final class PricedFollower {
   private final PricedDraft draft;
   private final Giants giants;
   private final Sums sums;
-  private final Allowance allowance;
+  private final Course course;
   private final Rivals rivals;
   private final Sprinter sprinter;
 
@@ -87,25 +77,31 @@ final class PricedFollower {
 
   private final Set<Double> finished = new HashSet<>();
   private List<Trail> trails = List.of();
-  private @Nullable PricedDraft best;
+
+  /// The followed run that is furthest ahead of the draft, if any is.
+  private @Nullable Leader leader;
+
+  /// What the draft's picks or the leader's add within the yardstick's money, once a sprint has
+  /// shown that.
+  private OptionalDouble bestGain = OptionalDouble.empty();
 
   private PricedFollower(
       Context context,
       Fitter fitter,
-      PricedDraft draft,
+      Course course,
       Giants giants,
       Sums sums,
       Rivals rivals,
       int[] kept) {
     this.context = context;
     this.fitter = fitter;
-    this.draft = draft;
+    this.course = course;
     this.sums = sums;
     this.rivals = rivals;
     this.kept = kept;
     problem = context.problem;
-    allowance = new Allowance(context);
-    sprinter = new Sprinter(context, fitter, draft, rivals, allowance);
+    draft = course.draft();
+    sprinter = new Sprinter(context, fitter, draft, rivals, course);
     included =
         problem.include().length == 0
             ? new int[rivals.count()]
@@ -116,54 +112,72 @@ final class PricedFollower {
     this.giants = giants.with(rivals.prices(), place -> rivals.sizes()[place] - included[place]);
   }
 
-  /// It does not start if the rivals are too dear to count, or the picks too large to hold.
+  /// Returns a draft on whole columns if a run was ahead of the course's, and otherwise that one.
   ///
-  /// @param passing every candidate that may pass one of the draft's bars, as a set that it may
-  ///   change
   /// @param wanted segments that every list should have
-  static Result follow(
-      Context context,
-      Fitter fitter,
-      PricedDraft draft,
-      Giants giants,
-      RoaringBitmap passing,
-      int[] wanted) {
+  static PricedDraft follow(
+      Context context, Fitter fitter, Scout scout, Course course, Giants giants, int[] wanted) {
     Problem problem = context.problem;
+    PricedDraft draft = course.draft();
     int[] kept = Arrays.stream(SegmentLists.without(wanted, problem.include())).sorted().toArray();
-    passing.add(kept);
-    if (SPRINT_PLANS * draft.pairsOf(draft.picks()) > Sprinter.mostPairs(context, draft)
-        || passing.cardinalityExceeds((long) MOST_COUNTED * context.budgets.hugePool())) {
-      return REFUSED;
-    }
-    int[] counted = passing.toArray();
     var sums = new Sums(context, problem.meanDegree());
     Audience target = problem.audience();
-    double households = draft.list().sample.open();
-    double opening = sums.cost(target.isEveryone() ? 0 : households, counted);
-    if (!FollowerGate.admits(context, opening)) {
-      return REFUSED;
+    double households = target.isEveryone() ? 0 : draft.list().sample.open();
+    Function<List<Run>, RoaringBitmap> passing =
+        some ->
+            RoaringBitmap.or(scout.largeRivals(draft.barsOf(some)), RoaringBitmap.bitmapOf(kept));
+    List<Run> runs =
+        course.admit(
+            course.bounds().openRuns(draft, giants),
+            some -> {
+              double own = costOfRuns(context, draft, some);
+              RoaringBitmap all = Double.isFinite(own) ? passing.apply(some) : new RoaringBitmap();
+              return all.cardinalityExceeds((long) MOST_COUNTED * context.budgets.hugePool())
+                  ? Double.POSITIVE_INFINITY
+                  : own + 2 * sums.cost(households, all.toArray());
+            });
+    if (runs.isEmpty()) {
+      return draft;
     }
+    int[] counted = passing.apply(runs).toArray();
+    course.spend(sums.cost(households, counted));
     context.memory.hold(Memory.Use.RACE, (long) Rivals.BYTES_EACH * counted.length);
     int[] sizes =
         target.isEveryone()
             ? sums.inPages(counted, some -> context.source.sizes(some).get())
             : sums.of(target, households, counted);
-    Rivals rivals =
-        Rivals.passing(draft.everyBar(giants), counted, sizes, fitter.tariff().prices(), kept);
-    boolean admitted =
-        rivals.count() <= MOST_RIVALS * context.budgets.hugePool()
-            && FollowerGate.admits(context, opening + sums.cost(draft.reach(), rivals.segments()));
-    Result result =
-        admitted
-            ? new PricedFollower(context, fitter, draft, giants, sums, rivals, kept).follow(opening)
-            : REFUSED;
+    Function<List<Run>, Rivals> rivalsOf =
+        some -> Rivals.passing(draft.barsOf(some), counted, sizes, fitter.tariff().prices(), kept);
+    runs =
+        course.admit(
+            runs,
+            some -> {
+              Rivals rivals = rivalsOf.apply(some);
+              return rivals.count() > MOST_RIVALS * context.budgets.hugePool()
+                  ? Double.POSITIVE_INFINITY
+                  : costOfRuns(context, draft, some) + sums.cost(draft.reach(), rivals.segments());
+            });
+    PricedDraft best =
+        runs.isEmpty()
+            ? draft
+            : new PricedFollower(context, fitter, course, giants, sums, rivalsOf.apply(runs), kept)
+                .follow();
     context.memory.hold(Memory.Use.RACE, 0);
-    return result;
+    return best;
   }
 
-  private Result follow(double opening) {
-    allowance.spend(opening);
-    double budget = allowance.firstSprint(sums.cost(draft.reach(), rivals.segments()));
+  /// The gateway's part in following some runs, which is infinite if it cannot hold their picks.
+  private static double costOfRuns(Context context, PricedDraft draft, List<Run> runs) {
+    double[] pairs =
+        Run.unlike(runs).stream().mapToDouble(run -> draft.pairsOf(draft.picksOf(run))).toArray();
+    double most = Arrays.stream(pairs).reduce(draft.pairsOf(draft.picks()), Math::max);
+    return SPRINT_PLANS * most > Sprinter.mostPairs(context, draft)
+        ? Double.POSITIVE_INFINITY
+        : RUN_COST * Arrays.stream(pairs).sum();
+  }
+
+  private PricedDraft follow() {
+    double budget = course.firstSprint(sums.cost(draft.reach(), rivals.segments()));
     for (int legs = 1; renewTrails(); legs++) {
       Sprinter.Sprint sprint = sprinter.next(kept, trails, budget);
       if (sprint == null) {
@@ -176,12 +190,14 @@ final class PricedFollower {
       }
       budget *= strides.isEmpty() ? 1 : 2;
     }
-    if (best != null && trails.isEmpty()) {
-      return new Settled(best);
+    trails.stream()
+        .filter(trail -> !finished.contains(trail.worth()) && !leaves(trail))
+        .forEach(trail -> course.giveUp(trail.worth()));
+    if (leader == null) {
+      draft.reserve(context.memory);
+      return draft;
     }
-    context.memory.hold(Memory.Use.SAMPLE, draft.list().bytes());
-    context.memory.hold(Memory.Use.PRICED, PricedGreedy.bytesFor(draft.list()));
-    return best == null ? REFUSED : new Unsettled(best.picks());
+    return fitter.atWorth(leader.list, leader.worth);
   }
 
   /// Bisects the worth by what is now known, and says whether any run is still to be followed.
@@ -192,7 +208,10 @@ final class PricedFollower {
             .toList();
     List<Trail> open = new ArrayList<>();
     for (double worth : fitter.worths().tried(this::isBarred)) {
-      if (!finished.contains(worth) && draft.mindsTies(worth) && !isSpared(worth, open)) {
+      if (!finished.contains(worth)
+          && !isCloseTo(course.bounds().most(draft, worth))
+          && !hasStandIn(worth, open)
+          && course.allows(worth)) {
         old.stream()
             .filter(trail -> trail.worth() == worth)
             .findAny()
@@ -201,7 +220,7 @@ final class PricedFollower {
       }
     }
     trails = open;
-    long drafts = draft.list().bytes() + (best == null ? 0 : best.list().bytes());
+    long drafts = draft.list().bytes() + (leader == null ? 0 : leader.list.bytes());
     context.memory.hold(
         Memory.Use.RACE,
         drafts + (Rivals.BYTES_EACH + Trail.BYTES_EACH * (open.size() + 2L)) * rivals.count());
@@ -209,11 +228,12 @@ final class PricedFollower {
   }
 
   /// The bisection's last runs are nearly the same. With large picks, they would use up the
-  /// allowance before any run had ended, so one stands for those near it.
-  private boolean isSpared(double worth, List<Trail> open) {
+  /// allowance before any run had ended, so one stands for those like it.
+  private boolean hasStandIn(double worth, List<Trail> open) {
     return draft.pairsOf(draft.picks()) > context.budgets.cheapPairs()
         && Stream.concat(finished.stream(), open.stream().map(Trail::worth))
-            .anyMatch(other -> worth < APART * other && other < APART * worth);
+            .map(draft.search()::yardstickAt)
+            .anyMatch(draft.search().yardstickAt(worth)::isLike);
   }
 
   private boolean isBarred(double worth) {
@@ -230,10 +250,11 @@ final class PricedFollower {
 
   /// Takes each run's sure steps, and returns those of the runs that go on, by what they cover.
   private Map<Audience, List<Stride>> advance(Sprinter.Sprint sprint) {
-    if (best == null) {
-      keep(sprint.list(), new int[0], draft.search().best().worth());
-    }
     long work = sprint.greedy().work();
+    if (bestGain.isEmpty()) {
+      int[] own = draft.search().best().picks();
+      bestGain = OptionalDouble.of((double) sprint.greedy().gainWithin(own, fitter.yardstick()));
+    }
     Map<Audience, List<Stride>> strides = new LinkedHashMap<>();
     for (Trail trail : trails) {
       if (leaves(trail)) {
@@ -241,6 +262,7 @@ final class PricedFollower {
       }
       Audience open = problem.audience().without(problem.include()).without(trail.picks());
       List<Run.Step> steps = trail.advance(sprint.greedy(), sprint.places());
+      offer(sprint, trail.worth(), trail.picks(), trail.gain());
       if (steps.isEmpty() || trail.hasEnded()) {
         finished.add(trail.worth());
         barred.put(trail.worth(), trail.wasBarred());
@@ -251,11 +273,7 @@ final class PricedFollower {
             .add(new Stride(trail, steps));
       }
     }
-    allowance.spend((double) (sprint.greedy().work() - work));
-    Trail ahead = Collections.max(trails, Comparator.comparingDouble(Trail::gain));
-    if (ahead.gain() > bestGain()) {
-      keep(sprint.list(), ahead.picks(), ahead.worth());
-    }
+    course.spend((double) (sprint.greedy().work() - work));
     return strides;
   }
 
@@ -280,7 +298,7 @@ final class PricedFollower {
     int[] segments = rivals.at(places);
     List<Run.Step> steps = same.getFirst().steps;
     double households = steps.stream().mapToDouble(Run.Step::gain).sum();
-    if (!allowance.affords(sums.cost(households, segments))) {
+    if (!course.affords(sums.cost(households, segments))) {
       return false;
     }
     int[] held = sums.of(covered, households, segments);
@@ -291,9 +309,8 @@ final class PricedFollower {
 
   /// Leaves a run if the best draft has the promised share of all that it could reach.
   private boolean leaves(Trail trail) {
-    double most = (double) draft.included().reach() + trail.mostGain(draft.search().worth());
-    double share = draft.search().isLoose() ? CLOSE : Proof.PROMISED;
-    if (best == null || best.reach() < share * most) {
+    double gain = trail.mostGain(fitter.dearestAt(trail.worth()), draft.search().worth());
+    if (!isCloseTo((double) draft.included().reach() + gain)) {
       return false;
     }
     finished.add(trail.worth());
@@ -303,25 +320,27 @@ final class PricedFollower {
     return true;
   }
 
-  private double bestGain() {
-    return best == null ? 0 : best.search().best().gain();
+  private boolean isCloseTo(double reach) {
+    double secured =
+        bestGain.isEmpty()
+            ? draft.secured()
+            : draft.secured((double) draft.included().reach() + bestGain.getAsDouble());
+    return secured >= Proof.PROMISED * reach;
   }
 
-  /// Searches a run's picks and the first draft's, with all of the budget.
-  private void keep(Shortlist list, int[] picks, double worth) {
-    Shortlist few = list.only(SegmentLists.join(problem.include(), kept, picks));
-    PricedDraft found = fitter.search(few, draft.search().worth(), /* thorough= */ false);
-    var _ = found.search().yardstickAt(worth);
-    best = best == null ? found : best.or(found);
+  private void offer(Sprinter.Sprint sprint, double worth, int[] picks, double gain) {
+    if (gain > (leader == null ? AHEAD : 1) * bestGain.orElseThrow()) {
+      bestGain = OptionalDouble.of(gain);
+      leader =
+          new Leader(worth, sprint.list().only(SegmentLists.join(problem.include(), kept, picks)));
+    }
   }
 
   /// Where the work is spent, the last sprint drafts the rest of each run.
   private void draftTheRest(Sprinter.Sprint sprint) {
     for (Trail trail : trails) {
       Run run = sprint.greedy().run(trail.worth(), fitter.yardstick(), /* barredByAny= */ true);
-      if (run.gain() > bestGain()) {
-        keep(sprint.list(), run.picks(), run.worth());
-      }
+      offer(sprint, run.worth(), run.picks(), run.gain());
     }
   }
 }

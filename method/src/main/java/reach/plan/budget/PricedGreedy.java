@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import reach.api.Billing;
 import reach.plan.Context;
 import reach.plan.Memory;
@@ -20,7 +21,9 @@ import reach.sketch.Lists;
 /// greedy would miss that. Every column's gain and cost are therefore kept current, through the
 /// rows. Columns go by rising price and then by name, so a row ends at the first that is too dear.
 final class PricedGreedy {
-  private static final int UNREACHED = -1;
+  /// Walking a pair of a row costs as much as quoting so many in their columns.
+  private static final int QUOTED_PER_WALKED = 6;
+
   private static final int BYTES_PER_COLUMN = 96;
   private static final int BYTES_PER_HOUSEHOLD = 20;
 
@@ -111,7 +114,7 @@ final class PricedGreedy {
     rows = rowsOf(list);
     afterIncluded =
         new State(new int[households], new int[segments.length], new long[segments.length]);
-    Arrays.fill(afterIncluded.paid, UNREACHED);
+    Arrays.fill(afterIncluded.paid, Ledger.UNREACHED);
     Arrays.setAll(afterIncluded.gains, column -> list.column(column).length);
     int[] include = context.problem.include();
     for (int segment : list.only(include).segments) {
@@ -179,7 +182,7 @@ final class PricedGreedy {
     double saved = 0;
     for (int household = 0; undercuts > 0 && household < rows.size(); household++) {
       int paid = afterIncluded.paid[household];
-      saved += paid == UNREACHED ? 0 : paid - prices[rows.entries()[rows.start(household)]];
+      saved += paid == Ledger.UNREACHED ? 0 : paid - prices[rows.entries()[rows.start(household)]];
     }
     return saved / list.sample.rate();
   }
@@ -228,6 +231,24 @@ final class PricedGreedy {
   Run runLeniently(double worth, double money, boolean barredByAny) {
     context.memory.checkpoint();
     return new Picker(worth, money * list.sample.rate(), barredByAny, /* lenient= */ true).run();
+  }
+
+  /// The sampled households that some picks add, up to the first whose sampled cost does not fit.
+  long gainWithin(int[] picks, double money) {
+    var ledger = new Ledger(billing, afterIncluded.paid.clone());
+    long gain = 0;
+    long spent = 0;
+    for (int pick : picks) {
+      int column = list.placeOf(pick);
+      Ledger.Quote quote = ledger.quote(list.column(column), prices[column]);
+      spent += quote.cost(prices[column]);
+      if ((double) spent > money) {
+        break;
+      }
+      gain += quote.gain();
+      ledger.buy(list.column(column), prices[column]);
+    }
+    return gain;
   }
 
   /// The yardstick's run from some first picks on, while its steps are wanted.
@@ -310,6 +331,7 @@ final class PricedGreedy {
   /// One run. Its figures are of the sample.
   private final class Picker {
     private final State state = afterIncluded.copy();
+    private final Ledger ledger = new Ledger(billing, state.paid);
     private final double worth;
     private final double money;
     private final boolean barredByAny;
@@ -355,6 +377,9 @@ final class PricedGreedy {
         if (column < 0) {
           break;
         }
+        if (given) {
+          requote(column);
+        }
         double added = weights[column] * state.gains[column];
         var step =
             new Run.Step(
@@ -369,7 +394,12 @@ final class PricedGreedy {
         variance += variance(column);
         dearestPaid = isShared() ? Math.max(dearestPaid, prices[column]) : 0;
         unbarred = barred > 0 ? unbarred : new Run.Start(picks.size(), gain / rate, spent / rate);
-        take(state, column, end);
+        if (!given) {
+          take(state, column, end);
+        } else {
+          ledger.buy(list.column(column), prices[column]);
+          IntStream.range(0, picks.size() == first.length ? end : 0).forEach(this::requote);
+        }
       }
       int slots = context.problem.slots();
       double last = (barred > 0 ? barred : picks.size() == slots ? score : 0) / rate;
@@ -384,6 +414,14 @@ final class PricedGreedy {
               + (slots - unbarred.picks()) * last,
           barred > 0,
           unbarred);
+    }
+
+    /// Given picks walk no rows, so columns are brought up to date in this way.
+    private void requote(int column) {
+      Ledger.Quote quote = ledger.quote(list.column(column), prices[column]);
+      state.gains[column] = quote.gain();
+      state.rebilled[column] = quote.rebilled();
+      work += list.column(column).length / QUOTED_PER_WALKED;
     }
 
     /// The column with the highest positive score that fits, or -1.

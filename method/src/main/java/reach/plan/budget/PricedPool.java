@@ -17,8 +17,8 @@ public record PricedPool(Tariff tariff, long unpriced, @Nullable PriceBands band
         tariff,
         RoaringBitmap.andNotCardinality(offered, tariff.prices().priced()),
         tariff.hasBudget() ? new PriceBands(sizes, problem, tariff) : null,
-        // The pool that is left, and a screen's rivals among it.
-        2 * problem.pool().all().getLongSizeInBytes());
+        // The pool that is left, a screen's rivals, and the cheap segments that those come from.
+        3 * problem.pool().all().getLongSizeInBytes());
   }
 
   public long bytes() {

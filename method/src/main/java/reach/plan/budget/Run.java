@@ -1,5 +1,7 @@
 package reach.plan.budget;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
 import java.util.List;
 
 /// What one run of greedy bought after the included segments. Its figures are scaled up to all
@@ -23,6 +25,15 @@ record Run(
   /// The steps after this share of its gain can start nothing that matters.
   private static final double MOST_STEPS = 0.95;
 
+  /// Slots are still of use to a run that the budget stops with this share of them filled.
+  static final double NEARLY_FULL = 0.9;
+
+  /// Two runs are alike if their worths are within this factor, and their common picks have this
+  /// share of the gain.
+  private static final double NEAR = 1.25;
+
+  private static final double COMMON = 0.8;
+
   /// @param cost what it adds to that of the earlier steps
   record Step(int segment, double gain, int price, double cost) {
     double score(double worth) {
@@ -40,6 +51,50 @@ record Run(
   /// What its first picks add.
   double gainOf(int picks) {
     return steps.stream().limit(picks).mapToDouble(Step::gain).sum();
+  }
+
+  /// What its first picks cost.
+  double costOf(int picks) {
+    return steps.stream().limit(picks).mapToDouble(Step::cost).sum();
+  }
+
+  /// The fewest first steps that add so much, or all.
+  int stepsFor(double wanted) {
+    int count = 0;
+    for (double sum = 0; count < steps.size() && sum < wanted; count++) {
+      sum += steps.get(count).gain;
+    }
+    return count;
+  }
+
+  double scoreAt(double other) {
+    return gain - cost / other;
+  }
+
+  boolean fills(int slots) {
+    return steps.size() >= NEARLY_FULL * slots;
+  }
+
+  boolean isNear(Run other) {
+    return worth <= NEAR * other.worth && other.worth <= NEAR * worth;
+  }
+
+  boolean isLike(Run other) {
+    var theirs = new IntOpenHashSet(other.picks());
+    double common =
+        steps.stream().filter(step -> theirs.contains(step.segment)).mapToDouble(Step::gain).sum();
+    return isNear(other) && common >= COMMON * Math.max(gain, other.gain);
+  }
+
+  /// Some runs, without those that are like an earlier one.
+  static List<Run> unlike(List<Run> runs) {
+    List<Run> kept = new ArrayList<>();
+    for (Run run : runs) {
+      if (kept.stream().noneMatch(run::isLike)) {
+        kept.add(run);
+      }
+    }
+    return kept;
   }
 
   /// What a segment must score to take one of some slots from it.

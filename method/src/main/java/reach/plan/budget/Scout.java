@@ -1,6 +1,7 @@
 package reach.plan.budget;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -69,6 +70,11 @@ final class Scout {
   private final Screener screener;
   private final Fitter fitter;
   private int screens;
+
+  /// The segments that are not noted, up to the price that was last asked for.
+  private RoaringBitmap lastUnnoted = new RoaringBitmap();
+
+  private int lastDearest = Prices.NONE;
 
   /// The bars whose rivals screens have looked at.
   private final List<Bar> screened = new ArrayList<>();
@@ -247,6 +253,51 @@ final class Scout {
     return named(lists, seen, searched);
   }
 
+  /// The segments off a draft's list that seem to beat the picks of some runs.
+  ///
+  /// @param bars those of the runs
+  /// @param pairs about what the screen may read, and what the named segments may add to the list
+  int[] screenRuns(PricedDraft draft, List<Run> runs, List<Bar> bars, double pairs) {
+    Shortlist list = draft.list();
+    double households = list.sample.open();
+    RoaringBitmap rivals = largeRivals(bars);
+    rivals.andNot(RoaringBitmap.bitmapOfUnordered(list.segments));
+    if (rivals.isEmpty()) {
+      return new int[0];
+    }
+    int[] picks = SegmentLists.join(runs.stream().map(draft::picksOf).toArray(int[][]::new));
+    Sighting seen =
+        screener.rows(
+            draft,
+            new Sampler(context, new int[0], households),
+            RoaringBitmap.or(rivals, RoaringBitmap.bitmapOfUnordered(picks)),
+            Math.min(list.sample.rate(), pairs / (households * list.cutDegree() + 1)));
+    Offers offers = seen.offers().only(rivals::contains);
+    if (problem.audience().isEveryone()) {
+      offers = bySize(households).only(rivals::contains).before(offers);
+    }
+    Shortlist columns = seen.columns().orElseThrow().apply(seen.offers().segments());
+    context.memory.grow(Memory.Use.SCREEN, columns.bytes());
+    var screen = new RunScreen(context, tariff, fitter.yardstick(), draft, columns, offers);
+    List<int[]> named = runs.stream().flatMap(run -> screen.suspects(run).stream()).toList();
+    return firstOfEach(named, households, list.sample.rate(), 2 * pairs);
+  }
+
+  /// The lists take turns, until reading their segments would cost so many pairs.
+  private int[] firstOfEach(List<int[]> lists, double households, double rate, double pairs) {
+    var taken = new IntLinkedOpenHashSet();
+    int longest = lists.stream().mapToInt(list -> list.length).max().orElse(0);
+    double spent = 0;
+    for (int rank = 0; rank < longest && spent < pairs; rank++) {
+      for (int[] list : lists) {
+        if (rank < list.length && taken.add(list[rank])) {
+          spent += cost(new int[] {list[rank]}, households, rate);
+        }
+      }
+    }
+    return taken.toIntArray();
+  }
+
   /// Lets go of the screen's rows, to make room for the next sketch.
   private Suspects named(List<int[]> lists, Sighting seen, boolean searched) {
     context.memory.hold(Memory.Use.SCREEN, 4L * Integer.BYTES * seen.offers().segments().length);
@@ -330,7 +381,7 @@ final class Scout {
     // A segment that is none of the pool's leaders can pass only up to this price.
     double dearest =
         bars.stream()
-            .filter(bar -> bar.score() < (double) pool.cutoff())
+            .filter(bar -> Math.max(bar.score(), bar.fewest()) < (double) pool.cutoff())
             .mapToDouble(bar -> bar.worth() * (1 - bar.score() / (double) pool.cutoff()))
             .max()
             .orElse(-1);
@@ -351,11 +402,20 @@ final class Scout {
     RoaringBitmap rivals = RoaringBitmap.bitmapOf(bands.notedRivals(bars));
     int dearest = bands.dearestUnnotedRival(bars);
     if (dearest != Prices.NONE) {
-      RoaringBitmap cheap = tariff.prices().atMost(dearest, problem.pool().all());
-      cheap.andNot(bands.noted());
-      rivals.or(cheap);
+      rivals.or(unnotedUpTo(dearest));
     }
     return rivals;
+  }
+
+  /// The caller must not change it.
+  private RoaringBitmap unnotedUpTo(int price) {
+    if (price != lastDearest) {
+      RoaringBitmap among = price < lastDearest ? lastUnnoted : problem.pool().all();
+      lastUnnoted = tariff.prices().atMost(price, among);
+      lastUnnoted.andNot(bands.noted());
+      lastDearest = price;
+    }
+    return lastUnnoted;
   }
 
   private static int[] choose(Offers offers, List<Bar> bars, double breadth) {

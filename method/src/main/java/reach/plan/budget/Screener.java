@@ -37,8 +37,16 @@ record Screener(Context context, Tariff tariff, PriceBands bands, RivalCounter c
 
   /// @param sampler of those households
   Sighting screen(PricedDraft draft, Sampler sampler, RoaringBitmap rivals, double wanted) {
-    Budgets budgets = context.budgets;
     double rate = wanted > 0.5 ? 1 : wanted;
+    Sighting rows = rows(draft, sampler, rivals, rate);
+    return rows.cutShort() && !rivals.cardinalityExceeds(MOST_COUNTED)
+        ? counted(rows, sampler, rivals, context.circle.atRate(rate))
+        : rows;
+  }
+
+  /// The same, but from no more households than it has room for the rows of.
+  Sighting rows(PricedDraft draft, Sampler sampler, RoaringBitmap rivals, double rate) {
+    Budgets budgets = context.budgets;
     double pairs = sampler.households() * rate * draft.list().degree();
     boolean cut =
         !rivals.cardinalityExceeds(budgets.hugePool() + (long) pairs / PAIRS_PER_FILTERED);
@@ -52,10 +60,7 @@ record Screener(Context context, Tariff tariff, PriceBands bands, RivalCounter c
             rate,
             budgets.heldPairs() / 8 * 3L);
     context.noteChoiceOn(drawn.sample().arc());
-    Sighting rows = ofRows(draft, drawn, rivals);
-    return rows.cutShort() && !rivals.cardinalityExceeds(MOST_COUNTED)
-        ? counted(rows, sampler, rivals, context.circle.atRate(rate))
-        : rows;
+    return ofRows(draft, drawn, rivals);
   }
 
   private int cap(PricedDraft draft) {

@@ -29,16 +29,16 @@ final class Sprinter {
   private final Fitter fitter;
   private final PricedDraft draft;
   private final Rivals rivals;
-  private final Allowance allowance;
+  private final Course course;
   private @Nullable Sprint last;
 
   /// @param draft on a sample, which says how large the target is
-  Sprinter(Context context, Fitter fitter, PricedDraft draft, Rivals rivals, Allowance allowance) {
+  Sprinter(Context context, Fitter fitter, PricedDraft draft, Rivals rivals, Course course) {
     this.context = context;
     this.fitter = fitter;
     this.draft = draft;
     this.rivals = rivals;
-    this.allowance = allowance;
+    this.course = course;
   }
 
   /// Each pair may bring a household of its own, until the target has no more.
@@ -101,7 +101,7 @@ final class Sprinter {
     Shortlist list =
         new Sampler(context, new int[0], draft.list().sample.open())
             .columns(segments, 1, context.budgets.heldPairs());
-    allowance.spend(Allowance.costOfColumns((double) list.pairs(), list.size()));
+    course.spend(Allowance.costOfColumns((double) list.pairs(), list.size()));
     return list.sample.isWhole() ? new Sprint(places, list, fitter.greedy(list)) : null;
   }
 }

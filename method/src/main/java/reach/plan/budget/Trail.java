@@ -2,14 +2,12 @@ package reach.plan.budget;
 
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import reach.api.Billing;
 import reach.plan.Best;
 import reach.plan.Problem;
-import reach.plan.SizeTable;
 
 /// How far one of the yardstick's runs has been followed: its steps that are *sure*, and what each
 /// rival would add to those. For one thread.
@@ -128,26 +126,16 @@ final class Trail {
     return sure.size() == problem.slots() || leaders(1, new BitSet()).length == 0;
   }
 
-  /// The most that the whole run can add. At any worth, that is what the money left would buy, plus
-  /// the best scores for the slots that are left.
+  /// The most that the whole run can add.
   ///
+  /// @param dearest it picks only cheaper segments
   /// @param likely about the worth that spends the money
-  double mostGain(double likely) {
-    double more = Math.min(most(Double.POSITIVE_INFINITY), Math.min(most(worth), most(likely)));
-    return gain() + more;
-  }
-
-  private double most(double at) {
+  double mostGain(double dearest, double likely) {
+    var headroom =
+        new Headroom(
+            gains, rivals.prices(), place -> (double) Math.max(0, -rebilled[place]), gains.length);
     int slots = problem.slots() - sure.size();
-    int[] scores = new int[gains.length];
-    for (int place = 0; place < scores.length; place++) {
-      int price = rivals.prices()[place];
-      scores[place] =
-          price < Math.min(at, worth) ? (int) Math.ceil(gains[place] * (1 - price / at)) : 0;
-    }
-    long level = SizeTable.sizeAtRank(scores, scores.length, slots);
-    long over = Arrays.stream(scores).mapToLong(score -> Math.max(0, score - level)).sum();
-    return Math.max(0, left) / at + (double) (over + level * slots);
+    return gain() + headroom.most(dearest, left, slots, Double.POSITIVE_INFINITY, worth, likely);
   }
 
   private boolean leads(Run.Step step, int place) {

@@ -63,9 +63,6 @@ final class WorthSearch {
   /// A pick that lists at this share of the money gets a bar of its own.
   private static final double MAJOR_COST = 0.25;
 
-  /// Slots are still of use to a run that the budget stops with this share of them filled.
-  private static final double NEARLY_FULL = 0.9;
-
   /// A run that has spent this share of its money has little more to buy.
   private static final double SPENT = 0.95;
 
@@ -77,7 +74,7 @@ final class WorthSearch {
   private Run best;
 
   /// Whether a segment that matters may fit only after other picks. No ceiling allows for that.
-  private final boolean fitsLate;
+  private boolean fitsLate;
 
   /// The yardstick's runs that it made last.
   private final List<Run> followed = new ArrayList<>();
@@ -91,19 +88,41 @@ final class WorthSearch {
   /// The unbarred run of greatest worth, or `above` if all were barred.
   private Run below;
 
-  /// @param money the most that the picks may add to the cost
-  /// @param yardstick the same for the yardstick's
-  /// @param guess at the worth that spends the money, which may be infinite
-  WorthSearch(PricedGreedy greedy, Worths worths, double money, double yardstick, double guess) {
+  private WorthSearch(
+      PricedGreedy greedy, Worths worths, double money, double yardstick, double guess) {
     this.greedy = greedy;
     this.worths = worths;
     this.money = money;
     this.yardstick = yardstick;
-    long start = greedy.work();
     best = greedy.run(guess, money, /* barredByAny= */ false);
     above = best;
     below = best;
     ceiling = ceilingOf(best);
+  }
+
+  /// @param money the most that the picks may add to the cost
+  /// @param yardstick the same for the yardstick's
+  /// @param guess at the worth that spends the money, which may be infinite
+  static WorthSearch from(
+      PricedGreedy greedy, Worths worths, double money, double yardstick, double guess) {
+    long start = greedy.work();
+    var search = new WorthSearch(greedy, worths, money, yardstick, guess);
+    search.search(start);
+    return search;
+  }
+
+  /// Tries only one worth: with all of the money, and with the yardstick's if that differs.
+  static WorthSearch at(
+      PricedGreedy greedy, Worths worths, double money, double yardstick, double worth) {
+    var search = new WorthSearch(greedy, worths, money, yardstick, worth);
+    if (search.best.cost() > yardstick) {
+      var _ = search.yardstickAt(worth);
+    }
+    return search;
+  }
+
+  /// @param start greedy's work before the first run
+  private void search(long start) {
     enclose();
     while (!isClose()
         && below.barred() != above.barred()
@@ -193,8 +212,13 @@ final class WorthSearch {
 
   private Run run(double worth, double most, boolean barredByAny) {
     Run run = greedy.run(worth, most, barredByAny);
-    best = run.beats(best) ? run : best;
+    offer(run);
     return run;
+  }
+
+  /// Takes a run on its sample, and within its money, if that is the best so far.
+  void offer(Run run) {
+    best = run.beats(best) ? run : best;
   }
 
   /// Whether the best run is near the ceiling, as it is unless single picks are much of the budget.
@@ -280,8 +304,7 @@ final class WorthSearch {
   /// overlap then costs it no reach, unless single picks are much of the budget.
   boolean spendsEarly(double worth, int slots) {
     Run run = yardstickAt(worth);
-    double spent = run.steps().stream().limit(slots / 2).mapToDouble(Run.Step::cost).sum();
-    return run.barred() && spent > SPENT * yardstick && !leavesMuch();
+    return run.barred() && run.costOf(slots / 2) > SPENT * yardstick && !leavesMuch();
   }
 
   /// What a segment must pass to be picked by one of those runs, before its last steps.
@@ -290,6 +313,25 @@ final class WorthSearch {
   Bar yardstickBar(double worth, int slots, double negligible) {
     return new Bar(
         worth, Math.max(yardstickAt(worth).lateScore(), negligible / slots), money, slots);
+  }
+
+  /// What a segment must pass to be picked by one of those runs. One that ends with slots and money
+  /// to spare would take any that scores at all.
+  ///
+  /// @param negligible households that all the slots together may miss
+  Bar runBar(double worth, int slots, double negligible) {
+    Run run = yardstickAt(worth);
+    boolean idle = run.steps().size() < slots && !run.barred();
+    return new Bar(worth, idle ? 0 : run.lateScore(), money, slots).largerThan(negligible / slots);
+  }
+
+  boolean isSpent(Run run) {
+    return run.cost() > SPENT * yardstick;
+  }
+
+  /// The share of a run's gain that is left once it has given up the margin of a sampled cost.
+  double shareKept(Run run) {
+    return run.cost() > Math.max(0, yardstick) ? Math.max(0, yardstick) / run.cost() : 1;
   }
 
   Run best() {
@@ -308,7 +350,7 @@ final class WorthSearch {
 
   /// Whether the best run nearly fills so many slots, or the last that the budget allowed does.
   boolean fills(int slots) {
-    return best.steps().size() >= NEARLY_FULL * slots || below.steps().size() == slots;
+    return best.fills(slots) || below.steps().size() == slots;
   }
 
   /// The picks of the runs that came closest.
@@ -324,7 +366,7 @@ final class WorthSearch {
   List<Bar> bars(int slots, double negligible) {
     Run run = worth() == below.worth() ? below : above;
     // A run that was barred with many slots left has little use for a slot.
-    double score = run.unbarred().picks() >= NEARLY_FULL * slots ? run.lastScore() : 0;
+    double score = run.unbarred().picks() >= Run.NEARLY_FULL * slots ? run.lastScore() : 0;
     if (run.barred() && !below.barred()) {
       score = below.lastScore();
     }
