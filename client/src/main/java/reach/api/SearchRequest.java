@@ -42,6 +42,11 @@ public record SearchRequest(
     this(prefix, words, limit, after, snapshot, cluster, null);
   }
 
+  /// The same search on this snapshot, or on the newest if it is null.
+  public SearchRequest pinned(@Nullable Long at) {
+    return new SearchRequest(prefix, words, limit, after, at, cluster, like);
+  }
+
   public SearchRequest like(Likeness like) {
     return new SearchRequest(prefix, words, limit, after, snapshot, cluster, like);
   }

@@ -16,7 +16,7 @@ import reach.manifest.Outcome;
 import reach.manifest.client.ManifestClient;
 
 /// The newest snapshot, with the settings that held for it. A backup names it as an answer does, so
-/// its commit is marked.
+/// its commit is marked, or else it is the newest that is.
 ///
 /// @param pinSeconds null unless an operator has set the period
 record Moment(
@@ -39,10 +39,15 @@ record Moment(
         pinSeconds = config.pinSeconds();
       }
       if (digests.equals(manifest.digests(deadline))) {
-        manifest.markAnswered(now.head().snapshot(), deadline);
+        // A place is noted to have the erasures that were committed before its backup began.
+        long erased = manifest.backupPlaces(deadline).newestErasure();
+        long snapshot = manifest.markOrGoBack(now.head().snapshot(), erased, deadline);
         List<ExpiryRule> rules = requireNonNullElse(now.expiry(), Expiry.NONE).rules();
         return new Moment(
-            now.head(), rules, digests, pinSeconds < PinPeriod.MIN_SECONDS ? null : pinSeconds);
+            now.head().at(snapshot),
+            rules,
+            digests,
+            pinSeconds < PinPeriod.MIN_SECONDS ? null : pinSeconds);
       }
     }
   }

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -67,7 +68,7 @@ record BlockPlacer(Host host, ManifestClient manifest, String method) {
   private List<String> storeOnce(byte[] block, Deadline deadline) {
     Layout layout = manifest.currentLayout(deadline);
     // A commit that cannot be marked would stop plans too.
-    manifest.endNotice(deadline.atMost(Timing.ATTEMPT_TIMEOUT));
+    manifest.endNotice(Set.of(), deadline.atMost(Timing.ATTEMPT_TIMEOUT));
     Quorum quorum = layout.quorum(Role.LOG);
     Duration delay = LogNode.hedgeDelay(block.length);
     // In a bulk load, large blocks queue for seconds. Copying or resending them then would

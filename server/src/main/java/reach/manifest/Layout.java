@@ -200,9 +200,14 @@ public final class Layout {
   /// need that to restart one while another is down. Three nodes in all could then answer nothing
   /// with one down, so they do without. So does a cluster with a drained voter, since the nodes
   /// that a change [waits for][View#toNotify] must include some that cannot be forgotten.
+  ///
+  /// From format level 10 on, it also holds during a step that begins or ends with three voters.
   public boolean marksAnswersOnThreeNodes() {
-    return view.level() >= FormatLevel.THIRD
-        && voters.all().size() == 3
+    boolean threeVote =
+        view.level() >= FormatLevel.FOURTH
+            ? voters.seated().size() == 3 || voters.target().size() == 3
+            : view.level() >= FormatLevel.THIRD && voters.all().size() == 3;
+    return threeVote
         && voters.all().stream().noneMatch(voter -> isDraining(voter.name()))
         && copies(Role.LOG) == COPIES
         && active().size() > COPIES;

@@ -4,14 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.ReachRequest;
 import reach.api.Target;
+import reach.api.Voters;
 import reach.api.When;
+import reach.base.Refusal;
 import reach.client.ReachClient;
 import reach.cluster.Member;
 import reach.cluster.Role;
@@ -52,27 +61,18 @@ final class ThreeVotersIT extends WithRollback {
     backUp("old", 1);
     up().succeeded();
     ingest("late");
-    // Each gateway marks for itself, and only the first will be left.
-    var all = new ReachRequest(List.of("early", "late"), Target.EVERYONE, true, When.NOW);
-    try (var client =
-        new ReachClient(folder().blueprint().urls().subList(0, 1), folder().token())) {
-      assertThat(client.reach(all).reach()).isEqualTo(4);
-    }
     kill(2, 3);
     addLogNode();
     awaitCause(4, "ready");
-    // Only a snapshot that was marked in time can be shown, and the next batch may make another.
-    awaitCount(4, "early", "late");
 
-    try (var client =
-        new ReachClient(folder().blueprint().urls().subList(0, 1), folder().token())) {
+    try (var client = firstGateway()) {
       byte[] csv = "segment,household\nlate,late-1\n".getBytes(UTF_8);
       assertThatThrownBy(() -> client.ingest(csv, Duration.ofSeconds(15)))
           .hasMessageContaining("three of n0, n1, n2, n3 must hear");
     }
+    awaitCount(4, "early", "late");
 
     start(3);
-    awaitCount(4, "early", "late");
     ingest("later");
     kill(3);
     ingest("latest");
@@ -96,11 +96,84 @@ final class ThreeVotersIT extends WithRollback {
     addLogNode();
     awaitCause(4, "ready");
 
-    try (var client =
-        new ReachClient(folder().blueprint().urls().subList(0, 1), folder().token())) {
+    try (var client = firstGateway()) {
       byte[] csv = "segment,household\nlate,late-1\n".getBytes(UTF_8);
       assertThatCode(() -> client.ingest(csv, Duration.ofSeconds(15))).doesNotThrowAnyException();
     }
+  }
+
+  /// A setting makes a snapshot without log nodes, as does a batch whose block was stored in time.
+  @Test
+  void twoOfFourAnswerAndBackUpAndAnOperatorBringsIngestBack() throws Exception {
+    foundAndStop(4);
+    up().succeeded();
+    ingest("late");
+    long acknowledged = snapshot();
+    kill(2, 3);
+    try (var client = firstGateway()) {
+      assertThat(rollOutOnce().body()).contains("the change is in force");
+      var all = new ReachRequest(List.of("early", "late"), Target.EVERYONE, true, When.NOW);
+      assertThat(client.reach(all).snapshot()).isEqualTo(acknowledged);
+      var newer = new When(null, acknowledged + 1, 3_000);
+      assertThatThrownBy(() -> client.reach(all.at(newer))).hasMessageContaining("mark");
+    }
+    run("backup", "--to", Files.createDirectory(temp.resolve("place"))).succeeded();
+
+    addLogNode();
+    awaitCause(4, "ready");
+    awaitCount(4, "early", "late");
+    Path word = Files.createFile(data(0).resolve("catalog/stopped-n3"));
+    await().atMost(WAIT).until(() -> Files.notExists(word));
+    ingest("later");
+    awaitCount(6, "early", "late", "later");
+  }
+
+  @Test
+  void oneVoterRestartsJustAsANodeJoinsAndAsItReplacesTheDeadVoter() throws Exception {
+    foundAndStop(4);
+    up().succeeded();
+    kill(2);
+    ingest("late");
+    addLogNode();
+    try (var client = firstGateway()) {
+      // It succeeds as soon as the node is a member.
+      await()
+          .pollInterval(Duration.ofMillis(10))
+          .atMost(WAIT)
+          .ignoreExceptionsInstanceOf(Refusal.class)
+          .untilAsserted(() -> client.delete("/v1/nodes/n4/drain"));
+    }
+    kill(1);
+    start(1);
+    awaitCount(4, "early", "late");
+    awaitCause(1, "ready");
+
+    try (var client = firstGateway()) {
+      client.replaceVoter("n2", "n3");
+      kill(1);
+      start(1);
+      await()
+          .atMost(WAIT)
+          .ignoreExceptions()
+          .until(() -> client.voters().equals(new Voters(List.of("n0", "n1", "n3"), null, null)));
+    }
+    ingest("later");
+    awaitCount(6, "early", "late", "later");
+  }
+
+  private HttpResponse<String> rollOutOnce() throws Exception {
+    var request =
+        HttpRequest.newBuilder(folder().blueprint().urls().getFirst().resolve("/v1/sketch-specs"))
+            .header("Authorization", "Bearer " + folder().token())
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString("{\"seed\": 7}"));
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  private ReachClient firstGateway() throws IOException {
+    return new ReachClient(folder().blueprint().urls().subList(0, 1), folder().token());
   }
 
   private void addLogNode() throws Exception {

@@ -37,6 +37,7 @@ import reach.io.SafeFiles;
 ///     damaged/      files that failed a check, kept until the voter has caught up
 ///     torn/         the same, for a log that a power cut may have left so
 ///     accept-loss   empty; the operator's override of the recovery rules
+///     stopped-NODE  empty; the operator's word that this node's process does not run
 public final class VoterDisk implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(VoterDisk.class);
   private static final String RAFT = "raft";

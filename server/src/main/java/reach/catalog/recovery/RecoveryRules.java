@@ -27,8 +27,9 @@ import reach.cluster.VoterSet;
 /// 6. An old disk has an old [VoterSet] too. So the poll must be of the newest set that any answer
 ///    names, and during a step these rules must hold for the voters before it and for those after.
 ///    Raft takes a step only once most of each have stored it, so such a poll cannot miss one.
-/// 7. Two of three voters cannot allow for an old disk by themselves. They go on, in a new era,
-///    only if all nodes but two [vouch][Witness#vouches] for their marks, since a mark is on three.
+/// 7. A bare majority, such as two of three voters, cannot allow for an old disk by itself. It goes
+///    on, in a new era, only if all nodes but two [vouch][Witness#vouches] for their marks, since a
+///    mark is on three. That holds during a step too, whose set is marked before Raft takes it.
 ///
 /// @param voters how many are polled
 /// @param changing the one of them that joins or leaves
@@ -149,13 +150,16 @@ record RecoveryRules(int voters, Optional<String> changing, long version, boolea
     if (known > verdict.bounds().term()) {
       return new NewEra(known);
     }
-    // A voter that joins has an empty disk as a matter of course.
+    boolean vouched = notVouching(summary) < MARK_COPIES;
+    // A voter that joins has an empty disk as a matter of course, and may be seated before it has
+    // filled that.
     boolean inDoubt =
         without(changing.orElse(""), line.reports()).stream()
+            .filter(report -> !(vouched && report.witness().canVouch()))
             .map(VoterReport::diskState)
             .anyMatch(disk -> disk != DiskState.CURRENT && disk != DiskState.WHOLE);
     List<String> awaited = inDoubt ? summary.silent() : summary.awaited();
-    if (!votersSuffice(line.reports()) && notVouching(summary) >= MARK_COPIES) {
+    if (!votersSuffice(line.reports()) && !vouched) {
       return summary.silent().isEmpty() ? new Wait() : new Await(summary.silent());
     }
     return acceptLoss || awaited.isEmpty() ? verdict : new Await(awaited);
@@ -214,8 +218,7 @@ record RecoveryRules(int voters, Optional<String> changing, long version, boolea
 
   private boolean marksMaySuffice(List<VoterReport> reports) {
     return !acceptLoss
-        && voters == 3
-        && changing.isEmpty()
+        && inEachSet(reports, (size, answers) -> 2 * answers.size() > size)
         && count(reports, DiskState.WHOLE) > 0
         && reports.stream()
             .anyMatch(each -> each.diskState() == DiskState.CURRENT && each.witness().canVouch());

@@ -17,8 +17,9 @@ import reach.cluster.VoterSet;
 ///   that it has kept outside its data folder.
 /// @param vouches present if every commit that a client hears of is marked on three nodes, and this
 ///   node has read the catalog since it started. Its mark then covers all that it ever synced,
-///   whatever became of its disk. Absent below format level 9, and while the node has had
-///   [notice][reach.manifest.View#toNotify] of a view that it has not read.
+///   whatever became of its disk. Absent below format level 9, and after a
+///   [notice][reach.manifest.View#toNotify] that names no members, until the node has read that
+///   view.
 public record Witness(
     String node,
     boolean votes,

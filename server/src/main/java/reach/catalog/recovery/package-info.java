@@ -36,7 +36,8 @@
 /// voters and more nodes it needs any three nodes instead, so that two voters can tell whether they
 /// lack a commit. They count among the nodes that they know of, so after a change of members no
 /// mark counts until three of the earlier nodes have had [notice][reach.manifest.View#toNotify] of
-/// it.
+/// it. With just four nodes, two voters also hear which snapshot is marked before it is shown, so
+/// that [answers go on][reach.manifest.client.ManifestClient#markOrGoBack] while two are down.
 ///
 /// ## Disks that do not go together
 ///

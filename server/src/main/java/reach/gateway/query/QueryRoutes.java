@@ -4,6 +4,7 @@ import static reach.base.Checks.require;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -42,7 +43,7 @@ public record QueryRoutes(Queries queries, ClusterName cluster) {
             solve(
                 exchange,
                 question.when(),
-                deadline -> queries.plan(question, exchange.tokenName(), deadline),
+                (when, deadline) -> queries.plan(question.at(when), exchange.tokenName(), deadline),
                 PlanAnswer::snapshot);
     Supplier<PlanAnswer> answer =
         () -> withTotalReach(exchange, request, new ScopedPlan(request, scope).answer(solver));
@@ -98,7 +99,7 @@ public record QueryRoutes(Queries queries, ClusterName cluster) {
     return solve(
         exchange,
         request.when(),
-        deadline -> queries.reach(request, exchange.tokenName(), deadline),
+        (when, deadline) -> queries.reach(request.at(when), exchange.tokenName(), deadline),
         ReachAnswer::snapshot);
   }
 
@@ -126,15 +127,24 @@ public record QueryRoutes(Queries queries, ClusterName cluster) {
     }
   }
 
+  /// An answer whose snapshot cannot be marked is made again on the newest that is.
   private <A> A solve(
-      Exchange exchange, When when, Function<Deadline, A> query, ToLongFunction<A> snapshotOf) {
+      Exchange exchange,
+      When when,
+      BiFunction<When, Deadline, A> query,
+      ToLongFunction<A> snapshotOf) {
     return exchange.solve(
         when,
         deadline -> {
           cluster.check(when, deadline);
-          A answer = query.apply(deadline);
-          cluster.manifest().markAnswered(snapshotOf.applyAsLong(answer), deadline);
-          return answer;
+          A answer = query.apply(when, deadline);
+          long snapshot = snapshotOf.applyAsLong(answer);
+          long oldest =
+              when.snapshot() != null
+                  ? snapshot
+                  : Objects.requireNonNullElse(when.minSnapshot(), 0L);
+          long marked = cluster.manifest().markOrGoBack(snapshot, oldest, deadline);
+          return marked == snapshot ? answer : query.apply(pinned(when, marked), deadline);
         });
   }
 
@@ -150,7 +160,9 @@ public record QueryRoutes(Queries queries, ClusterName cluster) {
         solve(
                 exchange,
                 search.when(),
-                deadline -> queries.search(search, scope, exchange.tokenName(), deadline),
+                (when, deadline) ->
+                    queries.search(
+                        search.pinned(when.snapshot()), scope, exchange.tokenName(), deadline),
                 SegmentList::snapshot)
             .withCluster(cluster.get()));
   }

@@ -2,6 +2,7 @@ package reach.manifest.client;
 
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import reach.base.Deadline;
 import reach.manifest.Command;
 import reach.runtime.Coalescer;
 import reach.runtime.Host;
@@ -28,10 +29,14 @@ public final class BootNumber {
             host.scheduler(),
             "a boot number",
             () -> {
+              Deadline deadline = host.scheduler().after(Timing.ATTEMPT_TIMEOUT);
+              if (!host.config().founders().contains(host.config().self())) {
+                // Voters that restart count on a member to vouch, which it does once it has read.
+                var _ = manifest.progressSinceStart(deadline);
+              }
               var request = new Command.BootRequest(process, count.incrementAndGet());
               var boot = new Command.Boot(host.config().self(), request, householdLimit);
-              long given =
-                  manifest.submit(boot, host.scheduler().after(Timing.ATTEMPT_TIMEOUT)).number();
+              long given = manifest.submit(boot, deadline).number();
               return number.accumulateAndGet(given, Math::max);
             });
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import reach.base.Deadline;
 import reach.cluster.Member;
 import reach.cluster.Quorum;
+import reach.manifest.Layout;
 
 /// Records on log nodes how far this node has seen the catalog get, so that voters which come back
 /// on old disks cannot lose those commits unnoticed.
@@ -15,9 +16,9 @@ public interface CommitMarker {
   /// @param candidates in order of preference
   void write(List<Member> candidates, Quorum quorum, Deadline deadline);
 
-  /// Returns once three of the candidates have synced such a mark, and will vouch for no view
-  /// before this one. Refuses if too few have by the deadline.
-  default void giveNotice(List<Member> candidates, long viewVersion, Deadline deadline) {}
+  /// As [#write], and those nodes will vouch for no view before the layout's.
+  default void giveNotice(
+      List<Member> candidates, Quorum quorum, Layout layout, Deadline deadline) {}
 
   /// Returns once this node's own disk has such a mark.
   default void writeOwn(Deadline deadline) {}

@@ -30,6 +30,7 @@ import reach.catalog.recovery.RecoveryRules.NewEra;
 import reach.catalog.recovery.RecoveryRules.TermFloor;
 import reach.catalog.recovery.RecoveryRules.Wait;
 import reach.cluster.VoterSet;
+import reach.wire.FormatLevel;
 
 final class RecoveryRulesTest {
   private static final LogPosition LAST = new LogPosition(4, 90);
@@ -195,20 +196,24 @@ final class RecoveryRulesTest {
 
   /// `-Drecovery.changes=5` explores more.
   @ParameterizedTest
-  @CsvSource({"3, 0", "4, 0", "5, 1"})
-  void twoOfThreeVotersMeetEveryMarkHoweverTheMembersHaveChanged(int founders, int fewer) {
+  @CsvSource({"9, 3, 0", "9, 4, 0", "9, 5, 1", "10, 3, 0", "10, 4, 0", "10, 5, 1"})
+  void twoOfThreeVotersMeetEveryMarkHoweverTheMembersHaveChanged(
+      int level, int founders, int fewer) {
     int changes = Integer.getInteger("recovery.changes", 4) - fewer;
-    var result = MemberChangeModel.explore(founders, changes, MemberChangeModel.Flaw.NONE);
+    var result = MemberChangeModel.explore(level, founders, changes, MemberChangeModel.Flaw.NONE);
 
-    System.out.printf("%d founders, %d changes: %s%n", founders, changes, result);
+    System.out.printf("level %d, %d founders, %d changes: %s%n", level, founders, changes, result);
     assertThat(result.loss()).isNull();
     assertThat(result.joinsAfterAChange()).isPositive();
+    if (level >= FormatLevel.FOURTH) {
+      assertThat(result.stall()).isNull();
+    }
   }
 
   @ParameterizedTest
   @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
   void theCheckOfChangedMembersFailsWithoutAnyOneRule(MemberChangeModel.Flaw flaw) {
-    var result = MemberChangeModel.explore(4, 2, flaw);
+    var result = MemberChangeModel.explore(FormatLevel.FOURTH, 4, 2, flaw);
 
     System.out.printf("%s: %s%n", flaw, result);
     assertThat(result.loss()).isNotNull();
@@ -236,23 +241,29 @@ final class RecoveryRulesTest {
 
   /// `-Drecovery.runs=50000` plays more.
   @ParameterizedTest
-  @CsvSource({"3, false", "5, false", "3, true", "5, true"})
-  void noRunThatReplacesTheVotersLosesACommit(int voters, boolean manyForget) {
+  @CsvSource({
+    "3, ONE_FORGETS",
+    "5, ONE_FORGETS",
+    "3, MANY_FORGET",
+    "5, MANY_FORGET",
+    "3, MANY_FORGET_AND_NODES_VOUCH"
+  })
+  void noRunThatReplacesTheVotersLosesACommit(int voters, VoterChangeModel.Disks disks) {
     var result =
         VoterChangeModel.play(
-            voters,
-            manyForget,
-            VoterChangeModel.Flaw.NONE,
-            Integer.getInteger("recovery.runs", 300));
+            voters, disks, VoterChangeModel.Flaw.NONE, Integer.getInteger("recovery.runs", 300));
     System.out.printf("Replacing %d voters: %s%n", voters, result);
     assertThat(result.violation()).as("seed %d", result.seed()).isNull();
     assertThat(result.finished()).isPositive();
+    if (disks == VoterChangeModel.Disks.MANY_FORGET_AND_NODES_VOUCH) {
+      assertThat(result.joinsInAStep()).isPositive();
+    }
   }
 
   @ParameterizedTest
   @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
   void theCheckOfReplacedVotersFailsWithoutAnyOneRule(VoterChangeModel.Flaw flaw) {
-    var result = VoterChangeModel.play(3, false, flaw, 10_000);
+    var result = VoterChangeModel.play(3, VoterChangeModel.Disks.ONE_FORGETS, flaw, 10_000);
 
     assertThat(result.violation()).isNotNull();
   }
@@ -361,6 +372,17 @@ final class RecoveryRulesTest {
   void aVoterThatRestartsOnItsOwnDiskGoesOnWhileOneOfThreeIsDown() {
     var fourth = List.of(TwoOfThree.State.RUNNING);
     assertThat(new TwoOfThree(true, false, fourth, 0b1110).joins()).isTrue();
+  }
+
+  /// The commit was never acknowledged, but voter 0 has seen it, and halts the catalog on its
+  /// return.
+  @Test
+  @ExpectedToFail(
+      value = "the two get the very answers of a restart on a whole disk",
+      withExceptions = AssertionError.class)
+  void twoOfThreeVotersKeepACommitThatOnlyTheThirdStillHas() {
+    var fourth = List.of(TwoOfThree.State.RUNNING);
+    assertThat(new TwoOfThree(false, true, fourth, 0b0011).losesTheBatch()).isFalse();
   }
 
   @Test

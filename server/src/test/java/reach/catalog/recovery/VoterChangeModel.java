@@ -37,8 +37,20 @@ final class VoterChangeModel {
     ONLY_THE_LARGER_SET_IS_POLLED
   }
 
+  /// Which disks forget, and so what must be kept.
+  enum Disks {
+    /// No commit may be lost.
+    ONE_FORGETS,
+    /// No commit that is marked may be lost.
+    MANY_FORGET,
+    /// The same, where the nodes vouch for their marks, and those show no change of voters.
+    MANY_FORGET_AND_NODES_VOUCH
+  }
+
   /// @param finished runs in which every founder was replaced
-  record Result(@Nullable String violation, int seed, int finished) {}
+  /// @param joinsInAStep how often a voter joined during a step, though too few others answered to
+  ///   do without the marks
+  record Result(@Nullable String violation, int seed, int finished, int joinsInAStep) {}
 
   /// The sets are bit masks, and equal unless the entry is joint.
   private record Entry(long term, int voters, int before) {
@@ -114,12 +126,13 @@ final class VoterChangeModel {
 
     VoterReport report(Node asker) {
       VoterSet set = sets.get(flaw == Flaw.OLD_SET_IS_TRUSTED ? asker.known : known);
+      var witness = new Witness(name(number), true, "history", List.of(), LogPosition.NONE, set);
       return new VoterReport(
           state,
           term,
           new Lineage(List.of(), end(log)),
           LogPosition.NONE,
-          new Witness(name(number), true, "history", List.of(), LogPosition.NONE, set));
+          vouched ? witness.vouching() : witness);
     }
   }
 
@@ -128,8 +141,9 @@ final class VoterChangeModel {
   private final SplittableRandom random;
   private final Flaw flaw;
 
-  /// With one forgetful disk no commit may be lost, and with more no commit that is marked.
   private final boolean manyForget;
+  private final boolean vouched;
+  private int joinsInAStep;
 
   private final List<VoterSet> sets;
   private final List<Node> nodes;
@@ -148,9 +162,10 @@ final class VoterChangeModel {
 
   private @Nullable String violation;
 
-  private VoterChangeModel(List<VoterSet> sets, boolean manyForget, Flaw flaw, int seed) {
+  private VoterChangeModel(List<VoterSet> sets, Disks disks, Flaw flaw, int seed) {
     this.sets = sets;
-    this.manyForget = manyForget;
+    manyForget = disks != Disks.ONE_FORGETS;
+    vouched = disks == Disks.MANY_FORGET_AND_NODES_VOUCH;
     this.flaw = flaw;
     random = new SplittableRandom(seed);
     int founders = mask(sets.getFirst().seated());
@@ -167,18 +182,20 @@ final class VoterChangeModel {
     }
   }
 
-  static Result play(int voters, boolean manyForget, Flaw flaw, int runs) {
+  static Result play(int voters, Disks disks, Flaw flaw, int runs) {
     List<VoterSet> sets = replacingAll(voters);
     int finished = 0;
+    int joinsInAStep = 0;
     for (int seed = 0; seed < runs; seed++) {
-      var model = new VoterChangeModel(sets, manyForget, flaw, seed);
+      var model = new VoterChangeModel(sets, disks, flaw, seed);
       model.run();
       if (model.violation != null) {
-        return new Result(model.violation, seed, finished);
+        return new Result(model.violation, seed, finished, joinsInAStep);
       }
       finished += model.newestSet == sets.size() - 1 ? 1 : 0;
+      joinsInAStep += model.joinsInAStep;
     }
-    return new Result(null, runs, finished);
+    return new Result(null, runs, finished, joinsInAStep);
   }
 
   /// Every set from the founders to their successors.
@@ -400,6 +417,10 @@ final class VoterChangeModel {
       case RecoveryRules.Join(RecoveryBounds bounds) -> {
         node.raise(bounds.term());
         node.bounds = bounds;
+        boolean alone =
+            reports.stream().filter(r -> r.diskState() == DiskState.CURRENT).count() < 2;
+        boolean someSilent = reports.stream().filter(r -> set.keeps(r.node())).count() < 3;
+        joinsInAStep += set.joining() != null && alone && someSilent ? 1 : 0;
       }
       default -> {}
     }
@@ -423,8 +444,9 @@ final class VoterChangeModel {
       return Reports.NO_MARKS.read(0);
     }
     promised = Math.max(promised, floor.term());
+    VoterSet stored = sets.get(vouched ? 0 : storedSet);
     return new Summary(
-        List.of(new Witness("log", false, "history", List.of(), end(kept), sets.get(storedSet))),
+        List.of(new Witness("log", false, "history", List.of(), end(kept), stored)),
         promised,
         List.of(),
         List.of());

@@ -18,6 +18,7 @@ import reach.cluster.Quorum;
 import reach.manifest.Command;
 import reach.manifest.Configs;
 import reach.manifest.Envelope;
+import reach.manifest.Layout;
 import reach.manifest.machine.ManifestMachine;
 import reach.manifest.machine.ViewChanges;
 import reach.names.MemoryCatalog;
@@ -45,14 +46,29 @@ class MarksAfterAChangeTest implements CommitMarker {
     expectNoMarks();
 
     down.remove("n3");
-    manifest.endNotice(soon());
+    manifest.endNotice(Set.of(), soon());
     down.add("n3");
     manifest.markCommits(soon());
     manifest.markAnswered(1, soon());
   }
 
   @Test
-  void soDoesANodeThatIsUndrained() {
+  void aNodeThatHasStoppedStandsInForOneOfTheThreeButNeverForTwo() {
+    found(FormatLevel.THIRD);
+    add(4);
+    assertThatThrownBy(() -> manifest.endNotice(Set.of("n1"), soon())).isInstanceOf(Refusal.class);
+    assertThatThrownBy(() -> manifest.endNotice(Set.of("n4"), soon())).isInstanceOf(Refusal.class);
+    down.add("n1");
+    assertThatThrownBy(() -> manifest.endNotice(Set.of("n2", "n3"), soon()))
+        .isInstanceOf(Refusal.class);
+
+    down.remove("n1");
+    manifest.endNotice(Set.of("n3"), soon());
+    manifest.markCommits(soon());
+  }
+
+  @Test
+  void aNodeThatIsUndrainedCountsOnlyOnceThreeEarlierNodesKnowOfIt() {
     found(FormatLevel.THIRD);
     add(4);
     submit(new Command.EndNotice(version()));
@@ -120,7 +136,7 @@ class MarksAfterAChangeTest implements CommitMarker {
         .isInstanceOf(Refusal.class);
     assertThatThrownBy(() -> manifest.markAnswered(1, Deadline.after(brief)))
         .isInstanceOf(Refusal.class);
-    assertThatThrownBy(() -> manifest.endNotice(soon()))
+    assertThatThrownBy(() -> manifest.endNotice(Set.of(), soon()))
         .hasMessageContaining("three of n0, n1, n2, n3 must hear");
   }
 
@@ -152,7 +168,7 @@ class MarksAfterAChangeTest implements CommitMarker {
   }
 
   @Override
-  public void giveNotice(List<Member> candidates, long viewVersion, Deadline deadline) {
-    write(candidates, Quorum.ofAny(3), deadline);
+  public void giveNotice(List<Member> candidates, Quorum quorum, Layout layout, Deadline deadline) {
+    write(candidates, quorum, deadline);
   }
 }

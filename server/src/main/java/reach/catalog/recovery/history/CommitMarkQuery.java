@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,7 +48,19 @@ public final class CommitMarkQuery implements CommitMarks {
       long promised,
       boolean mayBeOld,
       Membership membership,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Membership vouchesAmong) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Membership vouchesAmong) {
+
+    /// Has the voters ask those that the node vouches among, though it has not stored them yet.
+    static Reply of(
+        Witness witness,
+        long promised,
+        boolean mayBeOld,
+        Membership stored,
+        @Nullable Membership among) {
+      return new Reply(
+          witness, promised, mayBeOld, among == null ? stored : stored.union(among), among);
+    }
+  }
 
   private final Host host;
   private final Broadcast broadcast;
@@ -105,18 +118,25 @@ public final class CommitMarkQuery implements CommitMarks {
   }
 
   /// Every mark that counts is on three of the nodes that are active in the newest view that any
-  /// node vouches for, unless three of those have had a notice and do not vouch. So no node's word
-  /// counts unless all of those are asked, and missed if they are silent.
+  /// node vouches for, unless three of those have had a notice and so do not vouch. So no node's
+  /// word counts unless each of those has answered, or is missed as silent.
   static List<Witness> witnesses(
       Collection<Reply> replies, String history, Membership asked, List<Member> founders) {
     Predicate<Reply> vouches =
         reply -> reply.vouchesAmong() != null && reply.witness().history().equals(history);
+    var accounted = new HashSet<String>();
+    asked.active(founders).forEach(node -> accounted.add(node.name()));
+    replies.forEach(reply -> accounted.add(reply.witness().node()));
     boolean askedAll =
         replies.stream()
             .filter(vouches)
             .flatMap(reply -> Stream.ofNullable(reply.vouchesAmong()))
             .max(Comparator.comparingLong(Membership::version))
-            .filter(newest -> asked.active(founders).containsAll(newest.active(founders)))
+            .filter(
+                newest ->
+                    newest.active(founders).stream()
+                        .map(Member::name)
+                        .allMatch(accounted::contains))
             .isPresent();
     return replies.stream()
         .map(each -> askedAll && vouches.test(each) ? each.witness() : each.witness().notVouching())

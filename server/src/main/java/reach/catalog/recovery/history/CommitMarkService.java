@@ -6,13 +6,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.Witness;
+import reach.catalog.recovery.history.Vouching.Notice;
 import reach.cluster.Member;
 import reach.cluster.Quorum;
 import reach.cluster.Role;
@@ -36,9 +36,6 @@ final class CommitMarkService implements AutoCloseable {
   /// As [#WRITE], with a [Notice] in. From format level 9 on.
   static final String NOTIFY = "history.notify";
 
-  /// See [reach.manifest.View#toNotify].
-  record Notice(LogPosition seen, long viewVersion) {}
-
   /// How many nodes that do not vote should sync each mark, where there are that many.
   private static final int OUTSIDE_COPIES = 2;
 
@@ -49,6 +46,7 @@ final class CommitMarkService implements AutoCloseable {
   private final AddedNodes added;
   private final Loop saving;
   private final OutsideMark outside;
+  private final Vouching vouching = new Vouching();
 
   /// Apart from [#saving], since it writes to what may be another disk.
   private final Loop copying;
@@ -57,9 +55,6 @@ final class CommitMarkService implements AutoCloseable {
   private final Loop marking;
 
   private volatile Membership membership;
-
-  /// The newest view that a [Notice] has named. A node that restarts reads a newer one still.
-  private final AtomicLong notifiedOf = new AtomicLong();
 
   private volatile Supplier<Optional<Layout>> readLayout = Optional::empty;
   private volatile boolean copiesOutside;
@@ -87,13 +82,15 @@ final class CommitMarkService implements AutoCloseable {
   void start(Transport roles, ManifestClient manifest) {
     roles.serve(WRITE, this::sync);
     roles.serve(NOTIFY, this::takeNotice);
+    manifest.serveNewestMarked(roles);
     host.transport().serve(CommitMarkQuery.METHOD, this::promise);
     active = () -> manifest.layout().active();
     readLayout = manifest::layoutSinceStart;
     marks.beforeNewEra(manifest::noteNewEra);
     saving.start(() -> save(manifest));
     copying.start(() -> copiesOutside ? outside.update(marks) : Timing.CHECK_PERIOD);
-    marking.start(() -> keepUp(manifest));
+    var stopped = new StoppedNodes(host);
+    marking.start(() -> keepUp(manifest, stopped));
   }
 
   /// See [Witness#vouches].
@@ -102,18 +99,15 @@ final class CommitMarkService implements AutoCloseable {
   }
 
   private @Nullable Membership vouchesAmong() {
-    return readLayout
-        .get()
-        .filter(Layout::marksAnswersOnThreeNodes)
-        .filter(layout -> layout.view().version() >= notifiedOf.get())
-        .map(layout -> Membership.of(layout.view()))
-        .orElse(null);
+    return vouching.among(readLayout.get()).orElse(null);
   }
 
-  private Duration keepUp(ManifestClient manifest) {
+  private Duration keepUp(ManifestClient manifest, StoppedNodes stopped) throws IOException {
     try {
       if (host.voters().includesSelf()) {
-        manifest.endNotice(host.scheduler().after(Timing.ATTEMPT_TIMEOUT));
+        manifest.endNotice(
+            stopped.among(manifest.layout().view().toNotify()),
+            host.scheduler().after(Timing.ATTEMPT_TIMEOUT));
       }
       if (host.config().self().has(Role.GATEWAY) && manifest.layout().marksAnswersOnThreeNodes()) {
         // Now, so that this snapshot can still be shown when fewer than three nodes are left.
@@ -168,10 +162,11 @@ final class CommitMarkService implements AutoCloseable {
       }
 
       @Override
-      public void giveNotice(List<Member> candidates, long viewVersion, Deadline deadline) {
-        byte[] notice = Versioned.write(new Notice(marks.mark().seen(), viewVersion));
+      public void giveNotice(
+          List<Member> candidates, Quorum quorum, Layout layout, Deadline deadline) {
+        byte[] notice = Versioned.write(Notice.of(layout, marks.mark().seen()));
         var call = new Hedger.Call(NOTIFY, notice, Timing.DISK_HEDGE_DELAY, deadline);
-        var _ = hedger.callQuorum(candidates, Quorum.ofAny(Layout.COPIES), call);
+        var _ = hedger.callQuorum(candidates, quorum, call);
       }
 
       @Override
@@ -232,8 +227,9 @@ final class CommitMarkService implements AutoCloseable {
 
   private byte[] takeNotice(byte[] request, Deadline deadline) {
     Notice notice = Versioned.read(request, Notice.class);
+    marks.see(notice.seen());
     // In this order, a voter that reads the mark either finds the notice or has it refused.
-    notifiedOf.accumulateAndGet(notice.viewVersion(), Math::max);
+    vouching.take(notice);
     marks.sync(notice.seen(), deadline);
     return new byte[0];
   }
@@ -244,7 +240,7 @@ final class CommitMarkService implements AutoCloseable {
     // Read first, so that the mark covers that view.
     Membership among = vouchesAmong();
     return Versioned.write(
-        new CommitMarkQuery.Reply(witness.get(), promised, marks.mayBeOld(), membership, among));
+        CommitMarkQuery.Reply.of(witness.get(), promised, marks.mayBeOld(), membership, among));
   }
 
   private Duration save(ManifestClient manifest) throws IOException {

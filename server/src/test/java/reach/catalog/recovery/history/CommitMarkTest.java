@@ -138,7 +138,7 @@ final class CommitMarkTest {
       long next = manifest.currentLayout(soon()).view().version() + 1;
       assertThat(service.vouches()).isTrue();
 
-      byte[] notice = Versioned.write(new CommitMarkService.Notice(ENTRY, next));
+      byte[] notice = Versioned.write(new Vouching.Notice(ENTRY, next, null));
       Refusals.await(caller.call(self.rpc(), CommitMarkService.NOTIFY, notice, soon()));
       assertThat(service.vouches()).isFalse();
 
