@@ -38,4 +38,6 @@ Only four nodes need it. Among more, fewer than three that run are unlikely to h
 
 Only an operator knows that C or D is dead. One such node is enough: a process vouches only once it has read the catalog, so a stopped one is as good as one that has had the notice. The word is a file on a voter, like `accept-loss`, and needs no new command of the catalog, so it works at format level 9 too.
 
+The same word ends the other waits for a dead machine, such as a power cut beside a dead voter. Their remedy was an empty machine at its address, so the named node simply counts as one, in the polls and among the marks. That adds no rule to the recovery. It cannot stand in for a vote: if most voters are gone, machines must still take their addresses.
+
 Letting `drain` imply it was rejected. Operators drain nodes that are only cut off. `MemberChangeModel` loses a batch if a running node is called stopped.

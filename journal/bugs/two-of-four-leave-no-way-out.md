@@ -7,7 +7,7 @@
 **Fix.** [The design](../two-of-four.md) has the options.
 
 - Before a snapshot is acknowledged or shown, two voters are told that it is marked. Plans, counts, searches and backups go back to the newest such snapshot while no later one can be marked.
-- An operator can say that a node's process has stopped, with the file `data/catalog/stopped-NODE` on a voter. It then counts as one of the three, and the cluster goes on in place.
+- An operator can say that a node's process has stopped, with the file `data/catalog/stopped-NODE` on a voter. It then counts as a machine with an empty disk, for a notice and in a recovery, and the cluster goes on in place.
 
 A backup does not go back past an erasure, even one that was never acknowledged, since its place would be noted to have it. The file is the way out then.
 

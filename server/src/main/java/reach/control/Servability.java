@@ -48,7 +48,7 @@ record Servability(Observation observation, boolean shownBefore) {
     return nodes.isEmpty() || answering >= Layout.COPIES
         ? Optional.empty()
         : Optional.of(
-            "the members have changed, and three of %s must hear of that first. Start them, with an empty data folder where a disk is gone. If one has stopped for good, and is not merely paused or cut off, run `touch data/catalog/stopped-NAME` with its name in the folder of a voter that runs."
+            "the members have changed, and three of %s must hear of that first. Start them, with an empty data folder where a disk is gone. If one has stopped for good, and is not merely paused or cut off, run `touch data/catalog/stopped-NAME` with its name in the folder of each voter that runs."
                 .formatted(String.join(", ", nodes)));
   }
 

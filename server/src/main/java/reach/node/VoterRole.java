@@ -17,6 +17,7 @@ import reach.catalog.recovery.history.HistoryCoordinator;
 import reach.catalog.recovery.history.IncarnationTracker;
 import reach.catalog.recovery.history.LossRecorder;
 import reach.catalog.recovery.history.PendingForks;
+import reach.catalog.recovery.history.StoppedNodes;
 import reach.catalog.recovery.history.VoterChanger;
 import reach.catalog.voter.LatencyMonitor;
 import reach.catalog.voter.Voter;
@@ -112,10 +113,11 @@ final class VoterRole implements AutoCloseable {
     GoneNodes gone = tracker.readGoneNodes();
     parts.own(new Loop(anyIncarnation.scheduler(), "gone-nodes")).start(gone::dropReturned);
     parts.own(new Loop(anyIncarnation.scheduler(), "gone-news")).start(gone::learnFromVoters);
-    CommitMarkQuery marks = tracker.markReader(() -> machine.layout().view(), gone);
+    StoppedNodes stopped = tracker.watchStoppedNodes();
+    CommitMarkQuery marks = tracker.markReader(() -> machine.layout().view(), gone, stopped);
     Runnable beforeLoss =
         () -> {
-          forks.endHistory();
+          forks.endHistory(stopped.names());
           marks.giveUpSilent(forks.list());
         };
     Voter voter =
@@ -136,6 +138,13 @@ final class VoterRole implements AutoCloseable {
     Transport clients = coordinator.clientTransport();
     voter.start(clients);
     coordinator.start();
+    parts
+        .own(new Loop(anyIncarnation.scheduler(), "stopped-nodes"))
+        .start(
+            () ->
+                stopped.look(
+                    node -> !voter.ready() || manifest.layout().view().toNotify().contains(node)));
+    parts.own(new Loop(anyIncarnation.scheduler(), "notices")).start(() -> endNotice(stopped));
     LatencyMonitor latency =
         parts.own(
             LatencyMonitor.start(anyIncarnation, voter, role -> manifest.layout().ring(role)));
@@ -155,6 +164,18 @@ final class VoterRole implements AutoCloseable {
         .own(new Loop(anyIncarnation.scheduler(), "certificate"))
         .start(new CertificateWatch(expiry, InstantSource.system()));
     started = Optional.of(voter);
+  }
+
+  private Duration endNotice(StoppedNodes stopped) {
+    try {
+      if (anyIncarnation.voters().includesSelf()) {
+        manifest.endNotice(
+            stopped.names(), anyIncarnation.scheduler().after(Timing.ATTEMPT_TIMEOUT));
+      }
+    } catch (Refusal _) {
+      // The next turn tries again.
+    }
+    return Timing.UPKEEP_PERIOD;
   }
 
   @Override

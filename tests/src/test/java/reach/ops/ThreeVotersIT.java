@@ -125,6 +125,17 @@ final class ThreeVotersIT extends WithRollback {
     Path word = Files.createFile(data(0).resolve("catalog/stopped-n3"));
     await().atMost(WAIT).until(() -> Files.notExists(word));
     ingest("later");
+
+    // Nor does a power cut need machines at the old addresses.
+    kill(0, 1);
+    start(0, 1);
+    for (int voter = 0; voter < 2; voter++) {
+      awaitCause(voter, "2 of 3 voters answer");
+    }
+    for (int voter = 0; voter < 2; voter++) {
+      Files.createFile(data(voter).resolve("catalog/stopped-n2"));
+      Files.createFile(data(voter).resolve("catalog/stopped-n3"));
+    }
     awaitCount(6, "early", "late", "later");
   }
 

@@ -1,6 +1,7 @@
 package reach.catalog.recovery;
 
 import java.util.List;
+import java.util.Set;
 import reach.catalog.LogPosition;
 
 /// The commit marks of the cluster's nodes: a memory of the catalog's progress that is kept apart
@@ -13,6 +14,12 @@ public interface CommitMarks {
 
   /// What this voter's own node remembers now. Never blocks.
   Witness own();
+
+  /// The nodes that an operator says do not run. While silent, each counts as one that answers from
+  /// an empty disk. Never blocks.
+  default Set<String> stopped() {
+    return Set.of();
+  }
 
   /// Notes a commit that the catalog may go on without, so that it would record the loss.
   default void keep(LogPosition mark) {}

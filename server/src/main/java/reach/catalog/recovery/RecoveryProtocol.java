@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import reach.base.Refusal;
 import reach.catalog.Era;
+import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
 import reach.cluster.VoterSet;
 
@@ -69,11 +70,12 @@ public final class RecoveryProtocol {
 
   /// The bounds within which the voter may join, or empty if it must try again.
   ///
-  /// @param voters the set that `poll` asks
+  /// @param voters the set that `running` asks
   /// @param waitForAll whether to hold out for every voter, and to warn of nothing
   /// @param acceptLoss whether the operator has said to go on from whatever is left
   public Optional<RecoveryBounds> attempt(
-      VoterSet voters, Poll poll, boolean waitForAll, boolean acceptLoss) throws IOException {
+      VoterSet voters, Poll running, boolean waitForAll, boolean acceptLoss) throws IOException {
+    Poll poll = term -> withStopped(voters, running.take(term), term);
     RecoveryRules.Verdict verdict = ask(new RecoveryRules(voters, false), poll, waitForAll);
     boolean halts = verdict instanceof RecoveryRules.Halt;
     boolean strays = verdict instanceof RecoveryRules.Astray;
@@ -101,6 +103,23 @@ public final class RecoveryProtocol {
       warnings.accept("waits: " + trouble + SEE);
     }
     return Optional.empty();
+  }
+
+  private List<VoterReport> withStopped(VoterSet voters, List<VoterReport> reports, long term) {
+    Stream<VoterReport> empty =
+        marks.stopped().stream()
+            .sorted()
+            .filter(voters::includes)
+            .filter(node -> reports.stream().noneMatch(report -> report.node().equals(node)))
+            .map(
+                node ->
+                    new VoterReport(
+                        VoterReport.DiskState.BLANK,
+                        term,
+                        Lineage.START,
+                        LogPosition.NONE,
+                        Witness.blank(node, /* votes= */ true)));
+    return Stream.concat(empty, reports.stream()).toList();
   }
 
   private RecoveryRules.Verdict ask(RecoveryRules rules, Poll poll, boolean waitForAll)

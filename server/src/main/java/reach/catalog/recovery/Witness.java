@@ -47,6 +47,11 @@ public record Witness(
     ended = List.copyOf(ended);
   }
 
+  /// A node with an empty disk.
+  public static Witness blank(String node, boolean votes) {
+    return new Witness(node, votes, "", List.of(), LogPosition.NONE);
+  }
+
   /// The same node, once it [#vouches].
   public Witness vouching() {
     return new Witness(node, votes, history, ended, seen, voters, true);

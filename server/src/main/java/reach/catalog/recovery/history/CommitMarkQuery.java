@@ -67,6 +67,7 @@ public final class CommitMarkQuery implements CommitMarks {
   private final Supplier<Membership> known;
   private final Supplier<Witness> own;
   private final GoneNodes gone;
+  private final Supplier<Set<String>> stopped;
   private final Map<String, Reply> answers = new TreeMap<>();
   private Membership membership = Membership.FOUNDERS;
   private long term;
@@ -76,18 +77,29 @@ public final class CommitMarkQuery implements CommitMarks {
   private Deadline fresh;
 
   /// @param known this node's own membership
-  CommitMarkQuery(Host host, Supplier<Membership> known, Supplier<Witness> own, GoneNodes gone) {
+  CommitMarkQuery(
+      Host host,
+      Supplier<Membership> known,
+      Supplier<Witness> own,
+      GoneNodes gone,
+      Supplier<Set<String>> stopped) {
     this.host = host;
     broadcast = new Broadcast(host);
     this.known = known;
     this.own = own;
     this.gone = gone;
+    this.stopped = stopped;
     fresh = host.scheduler().after(Duration.ZERO);
   }
 
   @Override
   public Witness own() {
     return own.get();
+  }
+
+  @Override
+  public Set<String> stopped() {
+    return stopped.get();
   }
 
   @Override
@@ -109,6 +121,12 @@ public final class CommitMarkQuery implements CommitMarks {
       asked = membership;
       ask(silent());
     } while (!asked.equals(membership));
+    for (Member node : silent()) {
+      if (stopped().contains(node.name())) {
+        var blank = Witness.blank(node.name(), node.has(Role.CATALOG));
+        answers.put(node.name(), new Reply(blank, term, false, Membership.FOUNDERS, null));
+      }
+    }
 
     return new Summary(
         witnesses(answers.values(), own().history(), membership, host.config().founders()),

@@ -89,8 +89,7 @@ final class CommitMarkService implements AutoCloseable {
     marks.beforeNewEra(manifest::noteNewEra);
     saving.start(() -> save(manifest));
     copying.start(() -> copiesOutside ? outside.update(marks) : Timing.CHECK_PERIOD);
-    var stopped = new StoppedNodes(host);
-    marking.start(() -> keepUp(manifest, stopped));
+    marking.start(() -> keepUp(manifest));
   }
 
   /// See [Witness#vouches].
@@ -102,13 +101,8 @@ final class CommitMarkService implements AutoCloseable {
     return vouching.among(readLayout.get()).orElse(null);
   }
 
-  private Duration keepUp(ManifestClient manifest, StoppedNodes stopped) throws IOException {
+  private Duration keepUp(ManifestClient manifest) {
     try {
-      if (host.voters().includesSelf()) {
-        manifest.endNotice(
-            stopped.among(manifest.layout().view().toNotify()),
-            host.scheduler().after(Timing.ATTEMPT_TIMEOUT));
-      }
       if (host.config().self().has(Role.GATEWAY) && manifest.layout().marksAnswersOnThreeNodes()) {
         // Now, so that this snapshot can still be shown when fewer than three nodes are left.
         var _ = manifest.markedSnapshot(host.scheduler().after(Timing.QUICK_TIMEOUT));

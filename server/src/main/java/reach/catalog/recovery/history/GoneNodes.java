@@ -104,10 +104,7 @@ public final class GoneNodes {
         membership.get().active(host.config().founders()).stream()
             .filter(node -> names.contains(node.name()))
             .toList();
-    var back =
-        broadcast.call(
-            asked, IncarnationTracker.FOLLOWED, _ -> Map.of(), IncarnationTracker.Followed.class);
-    drop(back.keySet());
+    drop(IncarnationTracker.answering(broadcast, asked));
     return Timing.UPKEEP_PERIOD;
   }
 

@@ -3,7 +3,9 @@ package reach.catalog.recovery.history;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -16,6 +18,7 @@ import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.Witness;
 import reach.catalog.recovery.history.DivergenceDetector.Reply;
+import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.manifest.History;
 import reach.manifest.View;
@@ -23,6 +26,7 @@ import reach.manifest.client.CommitMarker;
 import reach.manifest.client.ManifestClient;
 import reach.rpc.IncarnationTransport;
 import reach.rpc.Transport;
+import reach.runtime.Broadcast;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.RelayedVoterCall;
@@ -173,14 +177,29 @@ public final class IncarnationTracker implements AutoCloseable {
   /// Reads every node's commit mark, for this node's voter.
   ///
   /// @param checkpointed the voter's own view, which stands in for a lost or damaged membership
-  public CommitMarkQuery markReader(Supplier<View> checkpointed, GoneNodes gone) {
+  public CommitMarkQuery markReader(
+      Supplier<View> checkpointed, GoneNodes gone, StoppedNodes stopped) {
     return new CommitMarkQuery(
-        host, () -> membership().union(Membership.of(checkpointed.get())), this::witness, gone);
+        host,
+        () -> membership().union(Membership.of(checkpointed.get())),
+        this::witness,
+        gone,
+        stopped::names);
   }
 
   /// For this node's voter. Call this once.
   public GoneNodes readGoneNodes() throws IOException {
     return new GoneNodes(host, this::membership);
+  }
+
+  /// For this node's voter. Call this once.
+  public StoppedNodes watchStoppedNodes() throws IOException {
+    return new StoppedNodes(host, () -> membership().all(host.config().founders()));
+  }
+
+  /// Those of the nodes that answer, whatever their incarnation.
+  static Set<String> answering(Broadcast broadcast, List<Member> nodes) {
+    return broadcast.call(nodes, FOLLOWED, _ -> Map.of(), Followed.class).keySet();
   }
 
   /// Every node that this one knows to have joined, from any source.

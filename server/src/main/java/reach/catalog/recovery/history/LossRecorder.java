@@ -46,6 +46,11 @@ public final class LossRecorder {
       }
 
       @Override
+      public Set<String> stopped() {
+        return marks.stopped();
+      }
+
+      @Override
       public void keep(LogPosition mark) {
         LossRecorder.this.keep(mark);
       }

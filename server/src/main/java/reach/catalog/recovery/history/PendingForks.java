@@ -50,8 +50,11 @@ public final class PendingForks {
 
   /// Refuses unless every voter has promised to begin a new history, since any of them may lead
   /// next.
-  public void endHistory() {
-    List<Member> voters = host.voters().all();
+  ///
+  /// @param stopped [those][StoppedNodes] that are done without
+  public void endHistory(Set<String> stopped) {
+    List<Member> voters =
+        host.voters().all().stream().filter(voter -> !stopped.contains(voter.name())).toList();
     if (allOweTheSame(voters)) {
       return;
     }

@@ -158,6 +158,32 @@ final class CommitMarkTest {
   }
 
   @Test
+  void aNodeCountsAsStoppedOnlyWhileItIsSilentAndAwaitedAndNeverByAnOldFile() throws IOException {
+    List<Member> nodes = nodes(3, 1, List.of(Role.LOG));
+    Host host = host(nodes);
+    Path folder = Files.createDirectories(host.config().data().resolve("catalog"));
+    Files.createFile(folder.resolve("stopped-n3"));
+    var stopped = new StoppedNodes(host, () -> nodes);
+    byte[] reply = Versioned.write(new IncarnationTracker.Followed("history"));
+    network.join(nodes.get(1).rpc()).serve(IncarnationTracker.FOLLOWED, (_, _) -> reply);
+    for (String node : List.of("n1", "n2", "typo")) {
+      Files.createFile(folder.resolve("stopped-" + node));
+    }
+
+    await()
+        .untilAsserted(
+            () -> {
+              var _ = stopped.look(_ -> true);
+              assertThat(stopped.names()).containsExactly("n2");
+            });
+    assertThat(folder.toFile().list()).containsExactly("stopped-n2");
+
+    var _ = stopped.look(_ -> false);
+    assertThat(stopped.names()).isEmpty();
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
   void aStampHoldsOnlyIfTheMarkThatTheNodeStartedWithCoversIt() {
     Supplier<Optional<String>> history = () -> Optional.of("history");
     var olderDisk = new MarkStamps(marks(0), history);
@@ -474,7 +500,7 @@ final class CommitMarkTest {
   }
 
   private static CommitMarkQuery query(Host host, Membership known) {
-    return new CommitMarkQuery(host, () -> known, () -> Reports.BLANK, gone(host));
+    return new CommitMarkQuery(host, () -> known, () -> Reports.BLANK, gone(host), Set::of);
   }
 
   private static GoneNodes gone(Host host) {

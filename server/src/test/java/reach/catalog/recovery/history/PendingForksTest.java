@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,14 +66,21 @@ class PendingForksTest {
   void aSilentVoterIsNotTakenToOweOneStill() {
     accept(voters.getFirst());
     network.kill(members.getLast().rpc());
-    assertThatThrownBy(voters.getFirst()::endHistory).hasMessageContaining("every voter runs");
+    assertThatThrownBy(() -> voters.getFirst().endHistory(Set.of()))
+        .hasMessageContaining("every voter runs");
+
+    accept(voters.getFirst(), Set.of("n2"));
+  }
+
+  private static void accept(PendingForks voter) {
+    accept(voter, Set.of());
   }
 
   /// Tries again as a voter does, since a slow disk can make another miss the call's deadline.
-  private static void accept(PendingForks voter) {
+  private static void accept(PendingForks voter, Set<String> stopped) {
     await()
         .atMost(Duration.ofMinutes(1))
         .ignoreExceptionsInstanceOf(Refusal.class)
-        .untilAsserted(voter::endHistory);
+        .untilAsserted(() -> voter.endHistory(stopped));
   }
 }
