@@ -2,6 +2,7 @@ package reach.ops;
 
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +19,7 @@ import reach.client.ReachClient;
 import reach.control.NodeAgent;
 import reach.manifest.ClusterStatus;
 import reach.manifest.LoadDigests;
+import reach.manifest.machine.ViewChanges;
 import reach.runtime.Timing;
 
 /// `reach upgrade`.
@@ -28,6 +30,9 @@ import reach.runtime.Timing;
       "Until then a node can go back to the older release. Afterwards none can."
     })
 public final class UpgradeCommand implements Callable<Integer> {
+  /// How long the last ready gateway waits for a drained one that may be starting.
+  private static final Duration GATEWAY_PATIENCE = Duration.ofMinutes(1);
+
   @Spec private CommandSpec spec;
   @Mixin private ConnectionOptions connection;
 
@@ -49,10 +54,11 @@ public final class UpgradeCommand implements Callable<Integer> {
     try (ReachClient client = connection.open()) {
       PrintWriter out = spec.commandLine().getOut();
       if (next) {
-        UpgradeOrder.next(awaitHealth(client), NodeAgent.VERSION)
-            .forEach(node -> out.println(node.name()));
+        nextTurn(client).forEach(node -> out.println(node.name()));
         return 0;
       }
+      // A gateway of the older release would overlook the drained nodes, itself among them.
+      ViewChanges.refuseOldNodes(StatusCommand.fetch(client).oldNodes());
       out.printf("The cluster is at format level %d.%n", client.upgrade());
       if (lacksAForm(client.digests())) {
         out.println(
@@ -61,6 +67,19 @@ public final class UpgradeCommand implements Callable<Integer> {
                 + " not converted, and one digest in both can count twice.");
       }
       return 0;
+    }
+  }
+
+  private List<ClusterStatus.Node> nextTurn(ReachClient client) throws InterruptedException {
+    ClusterStatus status = awaitHealth(client);
+    Deadline patience = Deadline.after(GATEWAY_PATIENCE);
+    while (true) {
+      List<ClusterStatus.Node> turn = UpgradeOrder.next(status, NodeAgent.VERSION);
+      if (!UpgradeOrder.mayAwaitAGateway(status, turn) || patience.passed()) {
+        return turn;
+      }
+      Thread.sleep(Timing.CHECK_PERIOD);
+      status = awaitHealth(client);
     }
   }
 

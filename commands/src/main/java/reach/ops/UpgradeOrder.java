@@ -22,7 +22,7 @@ final class UpgradeOrder {
   ///
   /// @param status a healthy one
   static List<Node> next(ClusterStatus status, String release) {
-    List<Node> running = status.nodes().stream().filter(Node::mustRun).toList();
+    List<Node> running = status.nodes().stream().filter(Node::mustBeUpgraded).toList();
     Map<String, List<Node>> byDomain =
         running.stream()
             .filter(node -> !release.equals(node.version()))
@@ -36,16 +36,28 @@ final class UpgradeOrder {
     return domain.size() <= 1 || canSpare(domain, running) ? domain : domain.subList(0, 1);
   }
 
+  /// Whether this turn leaves no gateway ready, while a drained one is not. A cluster is healthy
+  /// without that one, which may be off for good, or still starting after the last turn.
+  static boolean mayAwaitAGateway(ClusterStatus status, List<Node> turn) {
+    List<Node> others =
+        withRole(status.nodes(), Role.GATEWAY).stream()
+            .filter(node -> !turn.contains(node))
+            .toList();
+    return !withRole(turn, Role.GATEWAY).isEmpty()
+        && !others.isEmpty()
+        && others.stream().noneMatch(node -> node.alive() && node.ready());
+  }
+
   private static boolean canSpare(List<Node> stopped, List<Node> running) {
     List<Node> rest = running.stream().filter(node -> !stopped.contains(node)).toList();
-    List<Node> logs = withRole(rest, Role.LOG);
+    List<Node> logs = withRole(rest, Role.LOG).stream().filter(node -> !node.drained()).toList();
     List<Node> holders = rest.stream().filter(node -> node.groups() > 0).toList();
     String domain = stopped.getFirst().domain();
     boolean keepsLog = logs.size() >= Layout.COPIES && domainsOf(logs) >= 2;
     boolean keepsGroups =
         domainsOf(holders.stream().filter(node -> !node.domain().equals(domain)).toList()) >= 2;
     return 2 * withRole(rest, Role.CATALOG).size() > withRole(running, Role.CATALOG).size()
-        && !withRole(rest, Role.GATEWAY).isEmpty()
+        && withRole(rest, Role.GATEWAY).stream().anyMatch(Node::ready)
         && (keepsLog || withRole(stopped, Role.LOG).isEmpty())
         && (keepsGroups || stopped.stream().allMatch(node -> node.groups() == 0));
   }

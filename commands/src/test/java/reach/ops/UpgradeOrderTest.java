@@ -47,6 +47,54 @@ class UpgradeOrderTest {
     assertThat(turns("a1", hosts)).containsSubsequence("d1", "d2");
   }
 
+  @Test
+  void aDrainedNodeIsRolledAndHoldsTheUpgradeBackOnlyWhileItRuns() {
+    Node voter =
+        new Node(
+            "a1", List.of(CATALOG), "a", true, 1, true, 0, false, false, 0, 0, null, "new", 10);
+    Node runs = drainedGateway("b1", /* runs= */ true);
+    ClusterStatus status =
+        statusOf("a1", List.of(voter, runs, drainedGateway("c1", /* runs= */ false)));
+
+    assertThat(UpgradeOrder.next(status, "new")).containsExactly(runs);
+    assertThat(status.oldNodes()).containsExactly("b1");
+  }
+
+  @Test
+  void theLastReadyGatewayWaitsForADrainedOneThatMayBeStarting() {
+    Node last = drainedGateway("b1", /* runs= */ true);
+    for (boolean runs : new boolean[] {false, true}) {
+      ClusterStatus status = statusOf("a1", List.of(last, drainedGateway("c1", runs)));
+      assertThat(UpgradeOrder.mayAwaitAGateway(status, List.of(last))).isEqualTo(!runs);
+    }
+    assertThat(UpgradeOrder.mayAwaitAGateway(statusOf("a1", List.of(last)), List.of(last)))
+        .isFalse();
+  }
+
+  private static Node drainedGateway(String name, boolean runs) {
+    String domain = name.substring(0, 1);
+    String version = runs ? "old" : null;
+    return new Node(
+        name,
+        List.of(GATEWAY, SHARD),
+        domain,
+        runs,
+        1,
+        runs,
+        0,
+        true,
+        true,
+        0,
+        0,
+        null,
+        version,
+        9);
+  }
+
+  private static ClusterStatus statusOf(String leader, List<Node> nodes) {
+    return new ClusterStatus(true, leader, 1, 0, 0, 0, 0, 0, List.of(), nodes, null, List.of(), 8);
+  }
+
   private static List<Host> whole(String... domains) {
     return Stream.of(domains)
         .flatMap(
@@ -63,8 +111,7 @@ class UpgradeOrderTest {
     while (true) {
       List<Node> nodes =
           hosts.stream().map(h -> node(h, upgraded.contains(h.name) ? "new" : "old")).toList();
-      var status =
-          new ClusterStatus(true, leader, 1, 0, 0, 0, 0, 0, List.of(), nodes, null, List.of(), 8);
+      ClusterStatus status = statusOf(leader, nodes);
       List<String> next = UpgradeOrder.next(status, "new").stream().map(Node::name).toList();
       if (next.isEmpty()) {
         return turns;

@@ -146,7 +146,7 @@ public record ClusterStatus(
   /// The level that an upgrade would move the cluster to.
   public int newestLevel() {
     return nodes.stream()
-        .filter(Node::mustRun)
+        .filter(Node::mustBeUpgraded)
         .mapToInt(Node::levelOrZero)
         .reduce(Objects.requireNonNullElse(level, 0), Math::max);
   }
@@ -155,7 +155,7 @@ public record ClusterStatus(
   public List<String> oldNodes() {
     int newest = newestLevel();
     return nodes.stream()
-        .filter(node -> node.mustRun() && node.levelOrZero() < newest)
+        .filter(node -> node.mustBeUpgraded() && node.levelOrZero() < newest)
         .map(Node::name)
         .toList();
   }
@@ -189,6 +189,11 @@ public record ClusterStatus(
     /// A drained node may be off, unless it is one of the catalog's voters.
     public boolean mustRun() {
       return !drained || roles.contains(Role.CATALOG);
+    }
+
+    /// A drained node still serves its other roles for as long as it runs.
+    public boolean mustBeUpgraded() {
+      return mustRun() || alive;
     }
 
     private int levelOrZero() {

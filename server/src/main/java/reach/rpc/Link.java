@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
@@ -33,7 +34,16 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   static final int SILENT_TICKS = 6;
 
   /// What all the links of one node share.
-  record Shared(String clusterId, Budget incoming, Budget outgoing, long tickMillis) {}
+  record Shared(
+      String clusterId,
+      Budget incoming,
+      Budget outgoing,
+      long tickMillis,
+      Supplier<Greeting> greeting) {
+    Shared(String clusterId, Budget incoming, Budget outgoing, long tickMillis) {
+      this(clusterId, incoming, outgoing, tickMillis, Greeting::own);
+    }
+  }
 
   private static final class Partial {
     final Frame first;
@@ -63,6 +73,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean unanswered;
   private int silentTicks;
   private Instant peerExpiry = Instant.MAX;
+  private int peerNewest;
 
   Link(EventLoop loop, Shared shared) {
     this.loop = loop;
@@ -160,7 +171,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
     long tick = shared.tickMillis();
     ticker = loop.scheduleWithFixedDelay(this::tick, tick, tick, TimeUnit.MILLISECONDS);
     byte[] name = ownName().getBytes(UTF_8);
-    var hello = Greeting.own().toFrame(shared.clusterId());
+    var hello = shared.greeting().get().toFrame(shared.clusterId());
     context.write(
         hello.write(context.alloc(), Message.of(name), 0, name.length), context.voidPromise());
     flushSoon();
@@ -215,7 +226,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void greet(Frame hello, String node) {
     Greeting peer = Greeting.of(hello);
-    Optional<String> conflict = Greeting.own().conflictWith(peer);
+    Optional<String> conflict = shared.greeting().get().conflictWith(peer);
     if (!hello.label().equals(shared.clusterId())) {
       reject("it belongs to cluster " + hello.label() + ", not " + shared.clusterId());
     } else if (conflict.isPresent()) {
@@ -226,6 +237,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
       // A node on an empty or old disk must not write a level that its peers have dropped.
       FormatLevel.learn(peer.committed());
       greeted = true;
+      peerNewest = peer.newest();
       peerExpiry = certifiedUntil();
       flushSoon();
     }
@@ -309,6 +321,9 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   private void tick() {
     if (greeted && Instant.now().isAfter(peerExpiry)) {
       close("its certificate has expired");
+    } else if (greeted && shared.greeting().get().committed() > peerNewest) {
+      // It may misread every message from now on. Its next greeting tells it why.
+      close("its release lacks the cluster's new format level");
     } else if (greeted && !unanswered && !hasCalls() && outbox.isEmpty() && arriving.isEmpty()) {
       silentTicks = 0;
     } else if (++silentTicks > SILENT_TICKS) {

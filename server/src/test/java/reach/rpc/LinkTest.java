@@ -10,6 +10,8 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Size;
@@ -60,6 +62,35 @@ class LinkTest {
     assertThat(answersTo(ofRelease040, REQUEST)).containsExactly(Kind.HELLO);
     assertThat(answersTo(newer, REQUEST)).containsExactly(Kind.HELLO);
     assertThat(answersTo(REQUEST)).containsExactly(Kind.HELLO);
+  }
+
+  @Test
+  void aLinkEndsOnceTheClusterHasALevelThatThePeerLacks() {
+    assertThat(outlastsARise(FormatLevel.NEWEST)).isTrue();
+    assertThat(outlastsARise(FormatLevel.OLDEST)).isFalse();
+  }
+
+  private static boolean outlastsARise(int peersNewest) {
+    var own = new AtomicReference<>(new Greeting(FormatLevel.OLDEST, FormatLevel.NEWEST, 0));
+    var shared = new Link.Shared("c", new Budget(1 << 20), new Budget(1 << 20), 1_000, own::get);
+    var channel = new EmbeddedChannel();
+    channel.freezeTime();
+    channel
+        .pipeline()
+        .addLast(
+            Frame.splitter(), new ServingLink(channel.eventLoop(), shared, new Handlers(), "n0"))
+        .fireChannelActive();
+    channel.writeInbound(
+        Unpooled.wrappedBuffer(
+            bytes(new Greeting(FormatLevel.OLDEST, peersNewest, 0).toFrame("c"))));
+    assertThat(channel.isOpen()).isTrue();
+
+    own.set(new Greeting(FormatLevel.NEWEST, FormatLevel.NEWEST, FormatLevel.NEWEST));
+    channel.advanceTimeBy(1, TimeUnit.SECONDS);
+    channel.runPendingTasks();
+    boolean open = channel.isOpen();
+    channel.finishAndReleaseAll();
+    return open;
   }
 
   @Test
