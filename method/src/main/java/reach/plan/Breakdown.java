@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import reach.api.ReachAnswer;
 import reach.question.Question.Overlaps;
 import reach.question.Segments;
-import reach.sketch.Arc;
 
 /// A count that also finds each segment's part in the reach. For one thread, and one answer.
 ///
@@ -34,12 +33,18 @@ final class Breakdown {
     this.targetIsKnown = targetIsKnown;
   }
 
-  /// Has the next round count everything on an arc, and gives the segments' gains there.
-  Supplier<long[]> gainsOn(Arc arc) {
-    Supplier<long[]> tally = counter.source().overlaps(counter.audience(), segments, arc);
+  int labels() {
+    return new Overlaps(counter.audience(), segments, counter.circle()).labels();
+  }
+
+  /// Has the next round count everything on a comb, and gives the segments' gains there.
+  Supplier<long[]> gainsOn(Comb comb) {
+    Supplier<long[]> tally =
+        comb.sum(arc -> counter.source().overlaps(counter.audience(), segments, arc));
     overlaps = tally;
     if (!targetIsKnown) {
-      members = counter.source().count(counter.audience(), new Segments.All(), arc);
+      members =
+          comb.sum(arc -> counter.source().count(counter.audience(), new Segments.All(), arc));
     }
     return () -> {
       long[] counts = tally.get();

@@ -16,7 +16,7 @@ public record CostCounter(ReachCounter counter, Tariff tariff) {
   /// A sample that was too small is followed by one for at most this share of the households.
   private static final double SECOND_GUESS = 0.9;
 
-  /// One arc's households by step, and its running sums as in [Bill].
+  /// One sample's households by step, and its running sums as in [Bill].
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   private record Sums(long[] households, long[] costs, double[] squares) {}
 
@@ -45,16 +45,16 @@ public record CostCounter(ReachCounter counter, Tariff tariff) {
     Arc rest = counter.after(start);
     // A small segment may have most of the cost, so every name gets its full allowance.
     Hindsight hindsight = counter.source().hindsight();
-    Arc arc = ReachCounter.sampleOf(rest, guess, hindsight);
+    Comb comb =
+        ReachCounter.sampleOf(rest, guess, hindsight, Charges.LABELS_PER_STEP * segments.length);
     int[] prices = tariff.pricesOf(segments);
-    Supplier<Sums> asked = sums(segments, prices, start);
-    Sums sampled = sums(segments, prices, arc).get();
+    Supplier<Sums> asked = sums(segments, prices, Comb.all(start));
+    Sums sampled = sums(segments, prices, comb).get();
     Sums known = asked.get();
-    double rate = arc.equals(rest) ? 1 : arc.rate() / rest.rate();
     return reliable(
         new Bill(
             segments,
-            new Counts(known.households, sampled.households, rate, hindsight),
+            new Counts(known.households, sampled.households, comb.rate(), hindsight),
             known.costs,
             sampled.costs,
             sampled.squares,
@@ -105,18 +105,20 @@ public record CostCounter(ReachCounter counter, Tariff tariff) {
   }
 
   /// Where no step changes an earlier one's price, a plain count tells all, in a fifth of the room.
-  private Supplier<Sums> sums(int[] segments, int[] prices, Arc arc) {
+  private Supplier<Sums> sums(int[] segments, int[] prices, Comb comb) {
+    Source source = counter.source();
     Billing billing = tariff.billing();
-    if (arc.length() == 0
+    if (comb.over().length() == 0
         || IntStream.range(1, prices.length)
             .allMatch(step -> billing.of(prices[step - 1], prices[step]) == prices[step - 1])) {
-      var counted = counter.source().count(counter.audience(), new Segments.Ranked(segments), arc);
+      var counted =
+          comb.sum(arc -> source.count(counter.audience(), new Segments.Ranked(segments), arc));
       return () -> atOwnPrices(counted.get(), prices);
     }
     var counted =
-        counter
-            .source()
-            .bill(new Question.Bill(counter.audience(), segments, prices, billing, arc));
+        comb.sum(
+            arc ->
+                source.bill(new Question.Bill(counter.audience(), segments, prices, billing, arc)));
     return () -> {
       var sums = new Charges.Sums(counted.get(), prices);
       return new Sums(sums.households(), sums.costs(), sums.squares());

@@ -103,7 +103,8 @@ public final class ReachQuery implements Query<ReachAnswer> {
             Arrays.stream(noted).anyMatch(size -> size == Integer.MAX_VALUE)
                 ? source.sizes(numbers)
                 : () -> Arrays.stream(noted).asLongStream().toArray();
-        Counts counts = counter.count(breakdown::gainsOn, request.exact() ? 0 : guess);
+        Counts counts =
+            counter.count(breakdown::gainsOn, breakdown.labels(), request.exact() ? 0 : guess);
         ReachAnswer answer = breakdown.answer(setting.snapshot(), counts, exactSizes.get(), names);
         return tariff == null
             ? answer

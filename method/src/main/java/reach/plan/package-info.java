@@ -11,9 +11,10 @@
 ///
 /// Picks have more than their share of households in the sample that chose them, and so fewer
 /// outside it. So those households count once each, and a second sample is scaled up to the rest of
-/// the circle only. A count of `n` households at rate `r` is accepted if `n / (1 - r)` is at least
-/// 95,000. Its bounds are 3.29 standard deviations either side, and never above what the sizes of
-/// the segments and of the target allow.
+/// the circle only. It is a [Comb], since the data may come of other plans' picks. A count of `n`
+/// households at rate `r` is accepted if `n / (1 - r)` is at least 95,000. Its bounds are 3.29
+/// standard deviations either side, and never above what the sizes of the segments and of the
+/// target allow.
 ///
 /// ## Hindsight
 ///

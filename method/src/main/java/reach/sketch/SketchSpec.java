@@ -15,11 +15,13 @@ public record SketchSpec(
 
   public static final int MAX_SKETCH_PAIRS = 4_000_000;
 
+  private static final int MAX_COVERED = 1_000_000;
+
   /// The spec that every cluster starts with.
   public static final SketchSpec DEFAULT = new SketchSpec(0, 40_000, 12, 600_000, SOLVER_VERSION);
 
   public SketchSpec {
-    within("covered_households", coveredHouseholds, 100, 1_000_000);
+    within("covered_households", coveredHouseholds, 100, MAX_COVERED);
     within("degree_cap", degreeCap, 1, 4_096);
     within("sketch_pairs", sketchPairs, 1_000, MAX_SKETCH_PAIRS);
   }
@@ -27,6 +29,11 @@ public record SketchSpec(
   /// The same seed and settings, for another solver.
   public SketchSpec withSolver(int version) {
     return new SketchSpec(seed, coveredHouseholds, degreeCap, sketchPairs, version);
+  }
+
+  /// The same, with the largest samples that a spec may ask for.
+  public SketchSpec coveringMost() {
+    return new SketchSpec(seed, MAX_COVERED, degreeCap, sketchPairs, solver);
   }
 
   private static void within(String name, int value, int min, int max) {
