@@ -29,6 +29,8 @@ export const token = {
     localStorage.removeItem(TOKEN_KEY);
     signIn.forget();
   },
+  /** Calls `action` whenever another tab gets a token. */
+  onShared: (action) => addEventListener("storage", ({ key, newValue }) => key === TOKEN_KEY && newValue && action()),
 };
 
 /** If the token is a JWT that is refused, it is renewed once. */

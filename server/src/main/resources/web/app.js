@@ -26,7 +26,10 @@ const pickers = [...document.querySelectorAll("[data-field]")].map((root) => new
 const pool = pickers.find((picker) => picker.field === "pool");
 const seed = pickers.find((picker) => picker.field === "like");
 
-/** The plan on the screen: {question, answer, isPinned, compared?}, with the question pinned to its snapshot. */
+/**
+ * The plan on the screen: {asked, question, answer, isPinned, note?, compared?}, with both questions pinned to its snapshot.
+ * They differ if `asked` has a goal: `question` then has the limits that the search ended with.
+ */
 let shown = null;
 /** The plans for smaller budgets that go with it, or null. */
 let curve = null;
@@ -36,8 +39,11 @@ let answered = null;
 let isPlanning = false;
 /** Aborts the latest run, so that only its answer is shown. Null before the first. */
 let latestRun = null;
-/** What to go on with once the user has entered a token. */
-let afterSignIn = followAddress;
+/** What can be tried again. A step is [name, ...arguments], and so outlasts the page, which signing in leaves. */
+const STEPS = { followAddress, checkCluster, runForm, run, drawCurve, listAlike, compareWith };
+const take = ([name, ...values]) => STEPS[name](...values);
+/** The step to go on with once there is a token. */
+let afterSignIn = ["followAddress"];
 
 function readForm() {
   const lists = Object.fromEntries(pickers.map((picker) => [picker.field, picker.entries]));
@@ -72,7 +78,7 @@ const isBlank = () => pickers.every((picker) => picker.entries.length === 0 && !
 
 function warnOfLoss(event) {
   const losesPicks = answered?.saved && !history.state?.saved;
-  if (api.token.get() && (losesPicks || isUnsaved(location.href))) event.preventDefault();
+  if (byId("sign-in").hidden && (losesPicks || isUnsaved(location.href))) event.preventDefault();
 }
 
 /** Notes the saved plans that are on the screen, so that a reload shows them again. */
@@ -114,7 +120,6 @@ function showProblem({ title, detail, listed = [], actionLabel = "", action = nu
 
 function askForToken(problem, next) {
   afterSignIn = next;
-  api.token.forget();
   fill({ "token-problem": problem });
   byId("token-problem").hidden = !problem;
   showWorkspace(false);
@@ -126,9 +131,38 @@ async function offerSignOn() {
   const issuer = await signIn.findIssuer();
   byId("sign-on").hidden = !issuer;
   byId("continue").classList.toggle("primary", !issuer);
-  // The page is left, so a question in the form travels as a link.
-  const fragment = () => (isBlank() || !isUnsaved(location.href) ? location.hash : new URL(toLink(readForm())).hash);
-  byId("sign-on").onclick = () => signIn.begin(issuer, fragment()).catch(({ message }) => askForToken(message, afterSignIn));
+  byId("sign-on").onclick = () => signIn.begin(issuer, packWork()).catch(({ message }) => askForToken(message, afterSignIn));
+}
+
+const boxes = () => [...byId("question").querySelectorAll("input, select")];
+
+/** All that leaving the page would lose. The form goes as it was typed, since a link holds only a question that is valid and settled. */
+const packWork = () => ({
+  lists: readForm().lists,
+  emptied: pool.isEmptied,
+  texts: Object.fromEntries(boxes().map(({ id, value }) => [id, value])),
+  plan: byId("plan").hidden ? null : { shown, curve, answered },
+  step: afterSignIn,
+});
+
+function unpackWork({ lists, emptied, texts, plan, step }) {
+  pickers.forEach((picker) => picker.reset(lists[picker.field]));
+  pool.isEmptied = emptied;
+  boxes().forEach((box) => (box.value = texts[box.id]));
+  afterSignIn = step;
+  if (plan) {
+    curve = plan.curve;
+    showAnswer(plan.shown.asked, plan.shown.answer, plan.shown.isPinned, plan.shown);
+    answered = plan.answered;
+  }
+  noteEdit();
+}
+
+function goOn() {
+  showWorkspace(true);
+  // What was typed with no token may still be in doubt.
+  pickers.forEach((picker) => picker.settle().catch(() => {}));
+  take(afterSignIn);
 }
 
 function showWorkspace(isSignedIn) {
@@ -140,10 +174,13 @@ function showWorkspace(isSignedIn) {
 function explain(problem, retry, keepsPlan = false) {
   const isSignedOn = signIn.isJwt(api.token.get());
   if (problem.status === 401) {
+    // Tabs share the token, and another may be able to renew a JWT.
+    if (!isSignedOn) api.token.forget();
     askForToken(isSignedOn ? `Sign in again: ${problem.message}.` : "That token is wrong, has expired, or has been revoked.", retry);
   } else if (problem.forbiddenSegments?.length > 0) {
     explainForbidden(problem);
   } else if (problem.status === 403) {
+    api.token.forget();
     askForToken(isSignedOn ? `You may not ask for plans: ${problem.message}.` : "That token may not ask for plans. Ask your operator for a planner’s token.", retry);
   } else if (problem.unknownSegments?.length > 0) {
     explainUnknown(problem.unknownSegments);
@@ -182,7 +219,7 @@ function describe(problem, retry) {
     const remedy = overlong.length > 0 ? { listed, actionLabel: "Remove what is too long", action: remove } : {};
     return { title: "This question cannot be answered as it is", detail, ...remedy };
   }
-  return { title: "No answer this time", detail: problem.message, actionLabel: "Try again", action: retry };
+  return { title: "No answer this time", detail: problem.message, actionLabel: "Try again", action: () => take(retry) };
 }
 
 function explainUnknown(ids) {
@@ -232,7 +269,8 @@ function explainEmptiedPool() {
 
 /** If the question has a goal, `found` has the one whose plan this is, and a note. */
 function showAnswer(question, answer, isPinned, found = { question }) {
-  shown = { question: { ...found.question, snapshot: answer.snapshot, cluster: answer.cluster }, answer, isPinned };
+  const pin = { snapshot: answer.snapshot, cluster: answer.cluster };
+  shown = { asked: { ...question, ...pin }, question: { ...found.question, ...pin }, answer, isPinned, note: found.note };
   // Reloading asks the same of the newest data, unless the plan came from a shared link.
   const address = question.lists ? toLink(isPinned ? question : { k: question.k, lists: question.lists, pricing: question.pricing, limits: question.limits, goal: question.goal }) : location.href;
   keepView(address.length <= LONGEST_LINK ? address : location.pathname);
@@ -257,7 +295,7 @@ function showAnswer(question, answer, isPinned, found = { question }) {
     showOnly("plan");
     byId("link-box").hidden = byId("overlap").hidden = true;
     Object.assign(byId("goal-note"), { textContent: found.note ?? "", hidden: !found.note });
-    showPlan(answer, found.question, isNarrowed ? "The link’s, with a smaller pool" : isPinned ? "Pinned by the link" : "The newest when it ran");
+    showPlan(answer, question, isNarrowed ? "The link’s, with a smaller pool" : isPinned ? "Pinned by the link" : "The newest when it ran");
     showCurve(curve, shown, openPoint);
     document.querySelector(".picks").scrollTop = 0;
     announce(`${count(answer.segments.length, "segment")} reach ${answer.exact ? "" : "about "}${count(answer.reach, "household")}`);
@@ -280,9 +318,9 @@ function cancel() {
   setBusy(false);
 }
 
-/** Plans the question that `ask` gives, or promises. If it has a `saved` plan, the picks are that plan's. It is then `compared` with any other. */
-async function run(ask, options) {
-  const { isPinned = false, keepsPlan = false, compared, retry = () => run(ask, options) } = options;
+/** Plans a question, or the promise of one. If it has a `saved` plan, the picks are that plan's. It is then `compared` with any other. */
+async function run(asked, options) {
+  const { isPinned = false, keepsPlan = false, compared, retry = ["run", asked, options] } = options;
   byId("cancelled").hidden = !(keepsPlan && isPlanning);
   cancel();
   const { signal } = (latestRun = new AbortController());
@@ -292,9 +330,9 @@ async function run(ask, options) {
   const before = shown;
   let question = null;
   try {
-    question = await ask();
+    question = await asked;
     const { saved, snapshot, cluster, exact } = question;
-    const found = question.goal && (await planGoal(question, signal));
+    const found = question.goal && !saved ? await planGoal(question, signal) : undefined;
     const answer = found?.answer ?? (await (saved ? replay(saved, { snapshot, cluster, exact }, signal) : api.plan(toRequest(question), signal)));
     if (!signal.aborted && !keepsPlan) curve = null;
     if (!signal.aborted) showAnswer(question, answer, isPinned, found);
@@ -317,7 +355,7 @@ function runForm() {
   noteEdit();
   if (!byId("question").reportValidity()) return;
   const { k, pricing, goal } = readForm();
-  run(() => Promise.all(pickers.map((picker) => picker.settle())).then(() => ({ ...readForm(), k, pricing, goal })), { retry: runForm });
+  run(Promise.all(pickers.map((picker) => picker.settle())).then(() => ({ ...readForm(), k, pricing, goal })), { retry: ["runForm"] });
 }
 
 /** Runs something other than a plan in place of any run, and passes on its problem. */
@@ -338,7 +376,7 @@ function drawCurve() {
     byId("curve-rows").querySelector("[aria-current=true] button").focus();
     announce(`Planned ${count(curve.length, "budget")}`);
   };
-  whileBusy(work, (problem) => explain(problem, drawCurve, true));
+  whileBusy(work, (problem) => explain(problem, ["drawCurve"], true));
 }
 
 /** A budget that buys nothing has no plan to open. */
@@ -363,17 +401,17 @@ function listAlike() {
     announce(byId("alike-title").textContent);
     reveal();
   };
-  whileBusy(work, (problem) => explain(problem, listAlike));
+  whileBusy(work, (problem) => explain(problem, ["listAlike"]));
 }
 
 function countExactly() {
   const { question, answer, isPinned, compared } = shown;
-  if (!answer.exact) run(() => ({ ...question, scoped: answer.question, exact: true }), { isPinned, compared, keepsPlan: true });
+  if (!answer.exact) run({ ...question, scoped: answer.question, exact: true }, { isPinned, compared, keepsPlan: true });
 }
 
 function prove() {
-  const { question, answer, isPinned, compared } = shown;
-  run(() => ({ ...question, scoped: answer.question, prove: true }), { isPinned, compared, keepsPlan: true });
+  const { asked, answer, isPinned, compared } = shown;
+  run({ ...asked, scoped: answer.question, prove: true }, { isPinned, compared, keepsPlan: true });
 }
 
 function fillForm({ k, lists, pricing, limits, goal = "" }) {
@@ -385,16 +423,21 @@ function fillForm({ k, lists, pricing, limits, goal = "" }) {
   pickers.forEach((picker) => picker.reset(lists[picker.field]));
 }
 
-function openPlan(saved) {
+function questionOf(saved) {
   const question = fromRequest(saved.question);
+  return question && { ...question, goal: saved.goal };
+}
+
+function openPlan(saved) {
+  const question = questionOf(saved);
   if (question && !formAsks(question) && !mayDropForm(location.href, "Open this plan?")) return;
   showSaved(saved);
 }
 
 function showSaved(saved, compared) {
-  const question = fromRequest(saved.question);
+  const question = questionOf(saved);
   if (question) fillForm(question);
-  run(() => ({ ...question, saved }), { compared });
+  run({ ...question, saved }, { compared });
 }
 
 async function compareWith(saved) {
@@ -412,7 +455,7 @@ async function compareWith(saved) {
   } catch (problem) {
     const isLasting = [400, 403, 413, 422].includes(problem.status);
     if (isLasting) showProblem({ title: "The two plans cannot be compared", detail: problem.message }, true);
-    else if (!signal.aborted) explain(problem, () => compareWith(saved), true);
+    else if (!signal.aborted) explain(problem, ["compareWith", saved], true);
   }
   if (!signal.aborted) setBusy(false);
 }
@@ -438,7 +481,7 @@ async function share() {
   // An excluded ID outside the pool changes nothing, but such a token may not name it.
   const mayBePicked = mayHold(shown.answer.question.candidates);
   const matters = ({ text, isPrefix, isWords }) => isPrefix || isWords || mayBePicked(text) || shown.answer.unmatched.includes(text);
-  const link = toLink({ ...shown.question, lists: { ...shown.question.lists, pool, exclude: exclude.filter(matters) } });
+  const link = toLink({ ...shown.asked, lists: { ...shown.asked.lists, pool, exclude: exclude.filter(matters) } });
   const fits = link.length <= LONGEST_LINK;
   Object.assign(byId("link"), { value: fits ? link : "", hidden: !fits });
   byId("link-box").hidden = false;
@@ -461,7 +504,7 @@ async function checkCluster() {
     if (matches > 0) showBlank(...WELCOME);
     else showBlank("There is no data yet", "The cluster has no segment that your token may see. Load some with ./reach load, and then run a plan.");
   } catch (problem) {
-    if (!latestRun) explain(problem, checkCluster);
+    if (!latestRun) explain(problem, ["checkCluster"]);
   }
 }
 
@@ -482,7 +525,7 @@ async function followAddress(change) {
     history.replaceState(null, "", location.pathname + (fields.size > 0 ? `#${fields}` : ""));
     await takeToken(offered);
   }
-  if (!api.token.get()) return askForToken("", followAddress);
+  if (!api.token.get()) return askForToken("", ["followAddress"]);
   showWorkspace(true);
   const { saved, compared } = (!change && history.state) || {};
   if (saved) return showSaved(saved, compared);
@@ -496,7 +539,7 @@ async function followAddress(change) {
     return history.replaceState(null, "", change.oldURL);
   }
   fillForm(question);
-  return run(() => question, { isPinned: question.snapshot !== undefined, compared });
+  return run(question, { isPinned: question.snapshot !== undefined, compared });
 }
 
 function onSubmit(id, action) {
@@ -510,10 +553,10 @@ onSubmit("question", runForm);
 onSubmit("sign-in", () => {
   api.token.set(byId("token").value);
   byId("token").value = "";
-  showWorkspace(true);
+  goOn();
   byId("pool").focus();
-  afterSignIn();
 });
+api.token.onShared(() => byId("sign-in").hidden || goOn());
 byId("k").addEventListener("input", noteEdit);
 byId("money").addEventListener("input", noteEdit);
 byId("seed").addEventListener("input", noteEdit);
@@ -527,7 +570,7 @@ byId("cancel").addEventListener("click", (event) => {
 });
 byId("share").addEventListener("click", share);
 byId("download").addEventListener("click", () => downloadPlan(shown.answer));
-byId("save").addEventListener("click", () => savePlan(shown.answer));
+byId("save").addEventListener("click", () => savePlan(shown.answer, shown.asked));
 onSavedPlan("open", openPlan);
 onSavedPlan("compare", compareWith);
 byId("plan-curve").addEventListener("click", drawCurve);
@@ -540,11 +583,11 @@ byId("sign-out").addEventListener("click", () => {
 });
 addEventListener("beforeunload", warnOfLoss);
 addEventListener("hashchange", followAddress);
-signIn.finish().then(
-  (jwt) => {
-    if (jwt) api.token.set(jwt);
-    followAddress();
-  },
-  // Anyone can send a link with a code, and that must not cost the browser its token.
-  ({ message }) => (api.token.get() ? followAddress() : askForToken(message, followAddress)),
-);
+signIn.finish().then(({ jwt, problem, work }) => {
+  if (jwt) api.token.set(jwt);
+  if (work) unpackWork(work);
+  // Anyone can send a link with a code, and that must not sign the browser out.
+  if (problem && (work || !api.token.get())) askForToken(problem, afterSignIn);
+  else if (work) goOn();
+  else followAddress();
+});

@@ -4,6 +4,7 @@ import { indexCell, seedNote } from "./alike.js";
 import * as api from "./api.js";
 import { Chart } from "./chart.js";
 import { lostNote } from "./saved.js";
+import { idsIn } from "./selections.js";
 import { byId, columnsHint, count, element, fill, fillList, money, number, price, printable, quoted, segmentCell } from "./text.js";
 
 /** How far an estimate of the largest segments' reach may be off. The answer gives no bounds for it. */
@@ -115,7 +116,7 @@ function showCost(answer, { budget }) {
   fill({ cost: (exact ? "" : "≈") + money(cost), "cost-note": budget === undefined ? bounds : `${bounds}, ${cost > budget ? "over the budget " : ""}of ${money(budget)}` });
 }
 
-export function showPlan(answer, { lists, saved }, snapshotNote) {
+export function showPlan(answer, { lists, saved, goal, pricing }, snapshotNote) {
   const { k } = answer.question;
   const rows = rowsOf(answer);
   const { target_households: target, largest_reach: largestReach, total_reach: total, total_reach_exact: isTotalExact } = answer.comparison;
@@ -123,13 +124,14 @@ export function showPlan(answer, { lists, saved }, snapshotNote) {
   const mark = answer.exact ? "" : "≈";
   const share = (100 * answer.reach) / Math.max(1, target);
   const hasBudget = answer.question.budget !== undefined;
-  const within = hasBudget ? " within the budget" : "";
+  // A goal's plan has the budget that its search ended with.
+  const within = !hasBudget ? "" : goal ? " at about this cost" : " within the budget";
   // Nothing is gained over a rival that could buy nothing.
   const hasNoRival = hasBudget && largestReach === 0;
   const verdict = hasNoRival ? "No comparison" : isTooClose(answer) ? "Too close to tell" : "";
   const why = answer.pool_exhausted ? ": the pool has no more" : hasBudget ? within : ": more would add under 0.5%";
   fill({
-    "plan-title": count(rows.length, "segment") + (rows.length < k ? why : ""),
+    "plan-title": count(rows.length, "segment") + (rows.length < k && !goal ? why : ""),
     reach: mark + number(answer.reach),
     "reach-note": answer.exact ? "Counted exactly" : `${number(answer.reach_low)} to ${number(answer.reach_high)}`,
     "share-reached": `${mark}${share.toFixed(1)}%`,
@@ -148,8 +150,8 @@ export function showPlan(answer, { lists, saved }, snapshotNote) {
   byId("lift").classList.toggle("words", Boolean(verdict));
   byId("plan").classList.toggle("unrivalled", hasNoRival);
   byId("exact").setAttribute("aria-disabled", answer.exact);
-  byId("prove").hidden = answer.proved || hasBudget;
-  showCost(answer, (saved ?? answer).question);
+  byId("prove").hidden = answer.proved || hasBudget || Boolean(goal && answer.cost !== undefined);
+  showCost(answer, saved?.question ?? pricing);
   byId("estimated").hidden = answer.exact;
   const largestGain = Math.max(1, ...rows.map((row) => row.gain));
   const isPriced = rows.some((row) => row.cpm !== undefined);
@@ -181,7 +183,11 @@ export function downloadPlan(answer) {
   download(csv, "text/csv", `plan-snapshot-${answer.snapshot}.csv`);
 }
 
-export const savePlan = (answer) => download(JSON.stringify(answer), "application/json", `plan-snapshot-${answer.snapshot}.json`);
+/** A goal's plan is saved with the goal, as the command line writes it, and with the user's limits in place of the search's. */
+export function savePlan(answer, { goal, k, lists, pricing }) {
+  const sought = goal && { goal: goal.replace(",", ".").replace(" ", ""), question: { ...answer.question, k, include: idsIn(lists.include), budget: pricing.budget } };
+  download(JSON.stringify({ ...answer, ...sought }), "application/json", `plan-snapshot-${answer.snapshot}.json`);
+}
 
 function download(text, type, name) {
   const href = URL.createObjectURL(new Blob([text], { type }));

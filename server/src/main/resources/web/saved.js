@@ -1,6 +1,7 @@
-// A saved plan is a plan's answer, with its `question`. This file reads one, counts it again, and compares two.
+// A saved plan is a plan's answer, with its `question` and any `goal`. This file reads one, counts it again, and compares two.
 
 import * as api from "./api.js";
+import { isGoal } from "./goal.js";
 import { byId, count, element, fill, fillList, money, number, printable, quoted } from "./text.js";
 
 /** A little more than the longest request, which an answer quotes. */
@@ -14,7 +15,7 @@ export async function readPlan(file) {
   try {
     const plan = file.size <= LARGEST_FILE && JSON.parse(await file.text());
     const isWhole = [plan.question.k, plan.reach, plan.snapshot].every(Number.isInteger) && picksOf(plan).every((id) => typeof id === "string");
-    return isWhole ? { ...plan, name: file.name } : null;
+    return isWhole && (plan.goal === undefined || (typeof plan.goal === "string" && isGoal(plan.goal))) ? { ...plan, name: file.name } : null;
   } catch {
     return null;
   }

@@ -23,11 +23,15 @@ export async function findIssuer() {
   return found.authorization_endpoint ? found : null;
 }
 
-/** Leaves for the issuer. The page comes back with this fragment. */
-export async function begin(issuer, fragment) {
+/** Leaves for the issuer. The page comes back with its address, and `finish` hands back the `work`. */
+export async function begin(issuer, work) {
   if (!isSecureContext) throw new Error("Signing in needs this page to be served over HTTPS.");
-  const attempt = { issuer, fragment, state: random(), verifier: random() };
-  sessionStorage.setItem(ATTEMPT_KEY, JSON.stringify(attempt));
+  const attempt = { issuer, work, fragment: location.hash, view: history.state, state: random(), verifier: random() };
+  try {
+    sessionStorage.setItem(ATTEMPT_KEY, JSON.stringify(attempt));
+  } catch {
+    throw new Error("This tab holds too much to keep over a sign-in. Open this page in another tab and sign in there, and this one will go on.");
+  }
   const address = new URL(issuer.authorization_endpoint);
   const fields = {
     response_type: "code",
@@ -42,16 +46,18 @@ export async function begin(issuer, fragment) {
   location.assign(address);
 }
 
-/** The JWT, if the issuer has just sent the browser back. The code leaves the address in any case. */
+/** If the issuer has just sent the browser back: a `jwt` or a `problem`, and the `work` if this tab had left. The code leaves the address in any case. */
 export async function finish() {
   const answer = new URLSearchParams(location.search);
-  if (!answer.has("code") && !answer.has("error")) return null;
+  if (!answer.has("code") && !answer.has("error")) return {};
   const attempt = take(ATTEMPT_KEY);
   const isOurs = attempt !== null && answer.get("state") === attempt.state && [null, attempt.issuer.issuer].includes(answer.get("iss"));
-  history.replaceState(null, "", location.pathname + (isOurs ? attempt.fragment : ""));
-  if (!isOurs) throw new Error("That sign-in did not begin in this tab. Sign in again.");
-  if (answer.has("error")) throw new Error(`The issuer refused: ${answer.get("error_description") ?? answer.get("error")}`);
-  return trade(attempt.issuer, { grant_type: "authorization_code", code: answer.get("code"), redirect_uri: page(), code_verifier: attempt.verifier });
+  history.replaceState(isOurs ? attempt.view : null, "", location.pathname + (isOurs ? attempt.fragment : ""));
+  if (!isOurs) return { problem: "That sign-in did not begin in this tab. Sign in again." };
+  const { issuer, work, verifier } = attempt;
+  if (answer.has("error")) return { work, problem: `The issuer refused: ${answer.get("error_description") ?? answer.get("error")}` };
+  const grant = { grant_type: "authorization_code", code: answer.get("code"), redirect_uri: page(), code_verifier: verifier };
+  return trade(issuer, grant).then((jwt) => ({ work, jwt }), ({ message }) => ({ work, problem: message }));
 }
 
 /** The renewal of the JWT that was last refused, which all its calls share. */

@@ -27,6 +27,11 @@ public record Goal(BigDecimal amount, boolean isPercent) {
     return new Goal(new BigDecimal(text.replace("%", "")), text.endsWith("%"));
   }
 
+  /// As [#parse] reads it.
+  public String text() {
+    return amount.toPlainString() + (isPercent ? "%" : "");
+  }
+
   public long householdsOf(long target) {
     BigDecimal households =
         isPercent ? amount.multiply(BigDecimal.valueOf(target)).movePointLeft(2) : amount;

@@ -27,6 +27,11 @@ public final class QuestionJson {
     return json.removeIf(JsonNode::isNull);
   }
 
+  /// As a [PlanAnswer#question] is written.
+  public static ObjectNode saved(PlanRequest request) {
+    return new Writer().convert(request);
+  }
+
   /// With `when` still an object of its own.
   private static ObjectNode untimed(Object request) {
     ObjectNode json = Json.MAPPER.valueToTree(request);

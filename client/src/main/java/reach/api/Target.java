@@ -30,15 +30,35 @@ public record Target(
         joined(alternatives(), other.alternatives()));
   }
 
+  /// This target with another's entries added to each of its lists, so `anyOf` gets wider.
+  public Target plus(Target other) {
+    return new Target(
+        joined(allOf, other.allOf),
+        joined(anyOf, other.anyOf),
+        joined(noneOf, other.noneOf),
+        joined(allOfAny, other.allOfAny));
+  }
+
+  public boolean names(String segment) {
+    return allOf.contains(segment)
+        || noneOf.contains(segment)
+        || alternatives().stream().anyMatch(ids -> ids.contains(segment));
+  }
+
   /// The same households, without naming some segments that have none. It is empty if the target
   /// needs one of those, and so has no household either.
   public Optional<Target> without(Set<String> empty) {
     UnaryOperator<List<String>> left =
         ids -> ids.stream().filter(id -> !empty.contains(id)).toList();
-    List<List<String>> lists = alternatives().stream().map(left).toList();
-    return allOf.stream().anyMatch(empty::contains) || lists.contains(List.of())
+    return allOf.stream().anyMatch(empty::contains)
+            || alternatives().stream().anyMatch(empty::containsAll)
         ? Optional.empty()
-        : Optional.of(new Target(allOf, List.of(), left.apply(noneOf), lists));
+        : Optional.of(
+            new Target(
+                allOf,
+                left.apply(anyOf),
+                left.apply(noneOf),
+                allOfAny.stream().map(left).toList()));
   }
 
   private static <T> List<T> joined(List<T> first, List<T> second) {

@@ -111,6 +111,7 @@ public final class CountCommand implements Callable<Integer> {
     }
     if (refusal.reason() != Reason.UNKNOWN_SEGMENTS
         || plans.isEmpty()
+        || refusal.segments().stream().anyMatch(target::names)
         || !lost.addAll(refusal.segments())) {
       return false;
     }
@@ -159,12 +160,13 @@ public final class CountCommand implements Callable<Integer> {
         .forEach(Terminal::result);
   }
 
-  /// Segments on the command line follow a plan's picks, and a target there narrows its own.
+  /// Segments on the command line follow a plan's picks, and a target there adds to its lists.
   private ReachRequest request(SavedPlan plan, List<String> more) {
     ReachRequest saved = plan.answer().recount();
     Target standing =
         saved
             .target()
+            .plus(target)
             .without(lost)
             .orElseThrow(
                 () ->
@@ -173,7 +175,7 @@ public final class CountCommand implements Callable<Integer> {
                         "no household is in the target of " + plan.file() + " now"));
     return request(
         Stream.concat(saved.segments().stream(), more.stream()).toList(),
-        standing.and(target),
+        standing,
         keepsSavedPricing ? requireNonNull(plan.answer().question()).pricing() : Pricing.NONE);
   }
 

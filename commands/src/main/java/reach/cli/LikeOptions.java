@@ -31,11 +31,23 @@ final class LikeOptions {
   private @Nullable Integer minOverlap;
 
   Optional<Likeness> likeness() {
-    if (seed == null) {
+    return replacing(null);
+  }
+
+  /// @param saved has the seed and the limits for which there is no option
+  Optional<Likeness> replacing(@Nullable Likeness saved) {
+    Target households =
+        seed != null
+            ? Target.of(IdLists.decoded(List.of(seed)).getFirst())
+            : saved == null ? null : saved.seed();
+    if (households == null) {
       require(minIndex == null && minOverlap == null, "--min-index and --min-overlap need --like");
       return Optional.empty();
     }
-    Target households = Target.of(IdLists.decoded(List.of(seed)).getFirst());
-    return Optional.of(new Likeness(households, minIndex, minOverlap));
+    return Optional.of(
+        new Likeness(
+            households,
+            minIndex == null && saved != null ? saved.minIndex() : minIndex,
+            minOverlap == null && saved != null ? saved.minOverlap() : minOverlap));
   }
 }

@@ -19,6 +19,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import reach.api.BudgetCurve;
 import reach.api.Goal;
+import reach.api.Likeness;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.Pricing;
@@ -162,7 +163,7 @@ public final class PlanCommand implements Callable<Integer> {
       names = "--from",
       paramLabel = "FILE",
       description =
-          "Ask the question of a plan saved with --json. Other options add to its lists, and replace its pool and its numbers.")
+          "Ask the question of a plan saved with --json, with any goal and seed. Other options add to its lists, and replace its pool and its numbers.")
   private @Nullable Path from;
 
   @Option(
@@ -191,16 +192,20 @@ public final class PlanCommand implements Callable<Integer> {
   private int plan() {
     Form form = output.form();
     require(points == null || goal == null, "choose --curve or --goal, not both");
-    Goal wanted = goal == null ? null : Goal.parse(goal);
-    PlanRequest saved =
-        from == null ? BLANK : requireNonNull(SavedPlan.read(from).answer().question());
+    SavedPlan file = from == null ? null : SavedPlan.read(from);
+    PlanRequest saved = file == null ? BLANK : requireNonNull(file.answer().question());
+    Goal wanted = goal != null ? Goal.parse(goal) : file == null ? null : file.goal();
+    if (points != null && wanted != null) {
+      Terminal.note(
+          "A curve has no goal, so the saved one of %s is left out.".formatted(wanted.text()));
+    }
     try (ReachClient client = connection.open()) {
       for (PlanRequest request = request(client, saved); ; ) {
         try {
           if (points != null) {
             printCurve(client.curve(request, points), points, form);
           } else if (wanted != null) {
-            printGoal(client.planFor(wanted, request), request.k(), form);
+            printGoal(client.planFor(wanted, request), request, wanted, form);
           } else if (form == Form.JSON) {
             Terminal.json(client.planJson(request));
           } else {
@@ -260,12 +265,16 @@ public final class PlanCommand implements Callable<Integer> {
     }
   }
 
-  private static void printGoal(Goal.Result result, int k, Form form) {
+  private static void printGoal(Goal.Result result, PlanRequest asked, Goal goal, Form form) {
     if (!result.isReached()) {
       AnswerText.unmatched(result.plan()).ifPresent(Terminal::note);
-      throw new Refusal(Reason.CONFLICT, LoopText.unreached(result, k));
+      throw new Refusal(Reason.CONFLICT, LoopText.unreached(result, asked.k()));
     }
-    print(result.plan(), requireNonNull(result.plan().question()).k(), form);
+    if (form == Form.JSON) {
+      Terminal.json(SavedPlan.json(result.plan(), asked, goal));
+    } else {
+      print(result.plan(), requireNonNull(result.plan().question()).k(), form);
+    }
     Consumer<String> out = form == Form.TABLE ? Terminal::result : Terminal::note;
     out.accept(LoopText.reached(result));
   }
@@ -275,19 +284,19 @@ public final class PlanCommand implements Callable<Integer> {
     var lists = new IdLists(client, question.when(client));
     Selection named =
         narrowed(IdLists.decoded(prefixes), "--words", words, lists.of(candidate, candidateFiles));
-    Selection pool =
-        named.equals(Selection.NONE) ? requireNonNullElse(saved.candidates(), named) : named;
-    Selection candidates = like.likeness().map(pool::like).orElse(pool);
+    Selection candidates = pool(named, requireNonNullElse(saved.candidates(), Selection.NONE));
     Target target = question.target(client);
     Pricing billed = question.pricing(saved.pricing());
     return new PlanRequest(
         requireNonNullElse(k, saved.k()),
         candidates.equals(Selection.NONE) ? null : candidates,
         saved.exclude().or(exclusions(lists.exclusions(exclude, excludeFiles))),
-        Stream.concat(saved.include().stream(), lists.of(include, includeFiles).stream()).toList(),
-        saved.target().equals(Target.EVERYONE)
-            ? target
-            : target.equals(Target.EVERYONE) ? saved.target() : saved.target().and(target),
+        Stream.concat(
+                saved.include().stream(),
+                lists.of(include, includeFiles).stream()
+                    .filter(id -> !saved.include().contains(id)))
+            .toList(),
+        saved.target().plus(target),
         question.exact() || saved.exact(),
         compare || saved.compare(),
         prove || saved.prove(),
@@ -297,6 +306,25 @@ public final class PlanCommand implements Callable<Integer> {
             billed.billing(),
             budget == null ? saved.pricing().budget() : budget),
         question.when(client));
+  }
+
+  /// A saved seed also holds for a pool that replaces the saved one.
+  private Selection pool(Selection named, Selection saved) {
+    if (saved.equals(Selection.NONE)) {
+      return seeded(named, null);
+    }
+    if (named.equals(Selection.NONE)) {
+      return Selection.anyOf(
+          saved.parts().stream().map(part -> seeded(part, part.like())).toList());
+    }
+    require(
+        saved.parts().stream().map(Selection::like).distinct().count() == 1,
+        "the parts of the saved pool differ in their seeds, so no option can replace it");
+    return seeded(named, saved.parts().getFirst().like());
+  }
+
+  private Selection seeded(Selection pool, @Nullable Likeness saved) {
+    return like.replacing(saved).map(pool::like).orElse(pool);
   }
 
   /// Each option bars by itself. The IDs share another's selection, since one selection is all that

@@ -27,6 +27,7 @@ import reach.api.Selection;
 import reach.base.Json;
 import reach.client.FakeGateway;
 import reach.ops.UpgradeCommand;
+import tools.jackson.databind.node.ObjectNode;
 
 class CommandsTest {
   private static final String PLAN =
@@ -86,6 +87,53 @@ class CommandsTest {
                                 "like": {"all_of": ["l"], "any_of": [], "none_of": []}},
                  "target": {"all_of": [], "any_of": ["t"], "none_of": []}, "impressions": 3,
                  "budget": 5, "exact": false, "compare": false, "timeout_ms": 30000}"""));
+  }
+
+  @Test
+  void anyOfWidensASavedTargetAndANewPoolKeepsTheSavedSeed() throws IOException {
+    String saved =
+        planWith(
+            """
+            "question": {"k": 7, "target": {"any_of": ["ohio"]},
+             "candidates": {"prefixes": ["p/"], "like": {"all_of": ["l"]}, "min_overlap": 5}}""");
+    String file = Files.writeString(folder.resolve("plan.json"), saved).toString();
+
+    Run plan =
+        run(
+            new PlanCommand(),
+            200,
+            PLAN,
+            "--from",
+            file,
+            "--any-of=texas",
+            "--prefix=q/",
+            "--min-index=3");
+    Run count = run(new CountCommand(), 400, "{}", "--plan", file, "--any-of=texas");
+
+    assertThat(plan.request())
+        .contains("[\"q/\"]", "[\"l\"]", "\"min_overlap\":5", "\"min_index\":3");
+    assertThat(List.of(plan.request(), count.request()))
+        .allSatisfy(request -> assertThat(request).contains("\"any_of\":[\"ohio\",\"texas\"]"));
+  }
+
+  @Test
+  void aPlanForAGoalIsSavedWithTheGoalAndTheUsersOwnLimits() throws IOException {
+    List<Integer> limits = new CopyOnWriteArrayList<>();
+    Function<FakeGateway.Request, FakeGateway.Reply> planner =
+        request -> {
+          int k = Json.MAPPER.readTree(request.body()).path("k").asInt();
+          limits.add(k);
+          var plan = (ObjectNode) Json.MAPPER.readTree(PLAN);
+          plan.withArray("segments").removeIf(pick -> k == 1 && pick.path("gain").asInt() < 1200);
+          plan.put("reach", k == 1 ? 1200 : 1500).putObject("question").put("k", k);
+          return new FakeGateway.Reply(200, plan.toString());
+        };
+    String saved = run(new PlanCommand(), planner, "-k=3", "--goal=40%", "--json").out();
+    String file = Files.writeString(folder.resolve("plan.json"), saved).toString();
+    limits.clear();
+
+    assertThat(run(new PlanCommand(), planner, "--from", file).out()).contains("Goal: 1,200 of");
+    assertThat(limits).startsWith(3).endsWith(1);
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.awaitility.core.ThrowingRunnable;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -97,6 +98,22 @@ final class Browser implements AutoCloseable {
     script(
         "const answer = arguments[0]; window.confirm = (text) => { document.body.dataset.confirmed = text; return answer; }",
         answer);
+  }
+
+  /// Runs some steps in a second tab, and between them others in the first.
+  void inSecondTab(Runnable before, Runnable inFirst, Runnable after) {
+    String first = driver.getWindowHandle();
+    String second = driver.switchTo().newWindow(WindowType.TAB).getWindowHandle();
+    try {
+      before.run();
+      driver.switchTo().window(first);
+      inFirst.run();
+      driver.switchTo().window(second);
+      after.run();
+    } finally {
+      driver.switchTo().window(second).close();
+      driver.switchTo().window(first);
+    }
   }
 
   void reload() {

@@ -174,6 +174,82 @@ class PageIT {
     }
   }
 
+  @Test
+  void signingInAgainGoesOnWithWhatWasOpenedOrTyped() throws Exception {
+    try (var issuer = new TestIssuer(folder)) {
+      reach("sign-on", "--issuer", issuer.url(), "--audience=reach", "--grant=ads=planner");
+      expire(issuer);
+      choose("#open", savedPlan("'candidates': {'prefixes': ['cars/']}", "cars/copy"));
+      logIn("ads");
+      browser.awaitText("#plan-title", "1 segment from “written.json”");
+      assertThat(browser.texts("#picks .id")).containsExactly("cars/copy");
+
+      expire(issuer);
+      choose("#compare", savedPlan("'compare': true", "cars/used"));
+      logIn("ads");
+      browser.awaitText("#overlap", "This plan 1 90\nwritten.json 1 60");
+
+      expire(issuer);
+      browser.find("#exclude").sendKeys("cars/n", Keys.ENTER);
+      run(1);
+      logIn("ads");
+      browser.awaitText("#plan-title", "1 segment");
+      eventually(() -> assertThat(browser.address()).contains("k=1", "exclude_prefix=cars%2Fn"));
+      assertThat(browser.texts("#picks .id")).containsExactly("cars/copy");
+
+      browser.find("#like").sendKeys("cars/new", Keys.ENTER);
+      browser.find("#budget").sendKeys("1,000");
+      expire(issuer);
+      browser.find("#list-alike").click();
+      logIn("ads");
+      browser.awaitText("#alike-title", "like “cars/new”");
+      assertThat(browser.find("#budget").getDomProperty("value")).isEqualTo("1,000");
+      // The browser logs an error if a page that nobody has touched asks before it is left.
+      browser.find("#alike-title").click();
+    } finally {
+      reach("sign-on", "--off");
+    }
+  }
+
+  @Test
+  void aTabThatCannotRenewAJwtLeavesThatToTheOneThatCan() throws Exception {
+    try (var issuer = new TestIssuer(folder)) {
+      reach("sign-on", "--issuer", issuer.url(), "--audience=reach", "--grant=ads=planner");
+      browser.find("#sign-out").click();
+      logIn("ads");
+      browser.awaitText("#blank", "No plan yet");
+      browser.script(
+          """
+          const renewal = JSON.parse(sessionStorage["reach.renewal"]);
+          sessionStorage["reach.renewal"] = JSON.stringify({...renewal, jwt: arguments[0]});
+          localStorage["reach.token"] = arguments[0];""",
+          expiredJwt(issuer));
+
+      browser.inSecondTab(
+          () -> {
+            browser.open(page + "#k=1&pool=cars/used&v=1");
+            browser.awaitText("#token-problem", "Sign in again");
+          },
+          () -> {
+            run(1);
+            browser.awaitText("#reach", "100");
+          },
+          () -> browser.awaitText("#reach", "60"));
+    } finally {
+      reach("sign-on", "--off");
+    }
+  }
+
+  private static String expiredJwt(TestIssuer issuer) {
+    return issuer.jwtWith(Map.of("exp", 1_000_000_000L));
+  }
+
+  /// Leaves the browser with a JWT that has ended, and no way to renew it.
+  private static void expire(TestIssuer issuer) {
+    browser.script(
+        "sessionStorage.clear(); localStorage['reach.token'] = arguments[0]", expiredJwt(issuer));
+  }
+
   private static void logIn(String group) {
     browser.awaitText("#sign-on", "Sign in");
     browser.find("#sign-on").click();
@@ -852,7 +928,13 @@ class PageIT {
     browser.awaitText("#goal-note", "The goal is 48 households. No plan with fewer picks");
     assertThat(browser.texts("#picks .id, #reach, #stale")).containsExactly("", "50", "cars/used");
     assertThat(browser.asksBeforeLeaving()).isFalse();
-    assertThat(sharedLink()).contains("k=1").doesNotContain("goal");
+    assertThat(sharedLink()).contains("k=5", "goal=80%25", "snapshot=");
+    Path saved = save();
+    browser.open(page);
+    choose("#open", saved);
+    browser.awaitText("#plan-title", "1 segment from");
+    assertThat(browser.find("#goal").getDomProperty("value")).isEqualTo("80%");
+    assertThat(browser.find("#k").getDomProperty("value")).isEqualTo("5");
 
     browser.find("#goal").sendKeys(Keys.BACK_SPACE, ",000");
     assertThat(browser.find("#goal").getDomProperty("validationMessage")).contains("60%");
@@ -1388,8 +1470,10 @@ class PageIT {
   }
 
   private static Path save() {
-    browser.find("#save").sendKeys(Keys.ENTER);
     Path file = folder.resolve("plan-snapshot-" + client.snapshot() + ".json");
+    // The browser would give another name to a second plan of one snapshot.
+    var _ = file.toFile().delete();
+    browser.find("#save").sendKeys(Keys.ENTER);
     eventually(() -> assertThat(file).isNotEmptyFile());
     return file;
   }
