@@ -23,7 +23,7 @@ The first idea was to name each file by series and snapshot, and to take only la
 
 For the same reason a prune goes by content: it deletes a file only if both its oldest and its newest kept backup list all those households.
 
-Nothing names these files, so a lost one could not be noticed. A chain of files would miss the loss of the last, and gateways write at once. Each is written twice instead.
+Nothing names these files, so a lost one could not be noticed. A chain of files would miss the loss of the last, and gateways write at once. Each is written twice instead, and [has had a receipt](bugs/a-restore-misses-saved-erasures.md) since 0.10.0.
 
 ## Which places
 

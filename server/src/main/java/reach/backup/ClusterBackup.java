@@ -24,6 +24,7 @@ import reach.archive.Backup;
 import reach.archive.BackupGeneration;
 import reach.archive.Chunk;
 import reach.archive.ChunkWriter;
+import reach.archive.ErasureLog;
 import reach.archive.ForgottenErasures;
 import reach.archive.ListName;
 import reach.archive.Location;
@@ -38,7 +39,9 @@ import reach.manifest.BackupPlaces;
 import reach.manifest.Command;
 import reach.manifest.GroupSets;
 import reach.manifest.ManifestReader;
+import reach.manifest.PlaceUser;
 import reach.manifest.Restore;
+import reach.manifest.View;
 import reach.runtime.Parallel;
 import reach.runtime.Timing;
 import reach.sketch.Sharding;
@@ -70,6 +73,7 @@ final class ClusterBackup {
   private final Location location;
   private final boolean takeOver;
   private final boolean newPlace;
+  private final @Nullable PlaceUser sender;
   private final Optional<KnownMounts.Notes> folderNotes;
   private final Archive archive;
   private final Job job;
@@ -88,6 +92,7 @@ final class ClusterBackup {
     location = order.location();
     takeOver = order.insist();
     newPlace = order.newPlace();
+    sender = order.sender();
 
     var _ = checkMount();
     generation = BackupGeneration.join(archive);
@@ -139,6 +144,7 @@ final class ClusterBackup {
     int level = node.manifest().layout().view().level();
     // Read before the snapshot, which so has all the erasures that this counts.
     BackupPlaces places = job.insist(node.manifest()::backupPlaces);
+    requireRoomAmong(places);
     // Read after the lists, so that only a roll-back can put it behind one of them.
     Moment now =
         job.insist(deadline -> Moment.read(node.manifest(), node.host().config(), deadline));
@@ -190,6 +196,11 @@ final class ClusterBackup {
             now.rules(),
             now.pinSeconds(),
             carried.pages());
+    blamingPrunes(
+        () -> {
+          new ErasureLog(archive).cover(backup, job::check);
+          return backup;
+        });
     notes.note(backup.digest());
     Optional<String> replaced = newestDigest();
     ListName list = archive.finish(backup, generation, abandoned, takeOver);
@@ -206,6 +217,18 @@ final class ClusterBackup {
         backup.bytes(),
         sentBytes.get() + writer.sentBytes(),
         warnings);
+  }
+
+  private void requireRoomAmong(BackupPlaces places) {
+    String name = Location.canonical(location.place());
+    if (sender != null
+        && places.places().size() >= BackupPlaces.MAX_PLACES_OF_ALL
+        && places.places().stream().noneMatch(place -> place.name().equals(name))) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "the cluster writes its erasures to %d places already; an operator must give some up with `reach backup --forget`"
+              .formatted(places.places().size()));
+    }
   }
 
   /// Has later erasures written to the place, beginning with those that came during the backup.
@@ -226,7 +249,8 @@ final class ClusterBackup {
             list.series(),
             list.snapshot(),
             list.cluster(),
-            new BackupPlaces.Saved(list.snapshot(), before.erasures(), prefixes));
+            new BackupPlaces.Saved(list.snapshot(), before.erasures(), prefixes),
+            sender == null ? List.of() : List.of(sender));
     var _ =
         job.insist(
             deadline -> {
@@ -234,13 +258,20 @@ final class ClusterBackup {
               return node.erasures().save(Long.MAX_VALUE, deadline);
             });
     BackupPlaces after = before.afterBackup(place);
-    return before.places().stream()
-        .filter(old -> after.find(old.id()).isEmpty())
-        .map(
-            old ->
-                "Erasures go to the last %d places, and so no longer to %s. A restore from there would undo later ones."
-                    .formatted(BackupPlaces.MAX_PLACES, old.name()))
-        .toList();
+    var warnings = new ArrayList<String>();
+    for (BackupPlaces.Place old : before.places()) {
+      if (after.find(old.id()).isEmpty()) {
+        warnings.add(
+            "Erasures go to the last %d places, and so no longer to %s. A restore from there would undo later ones."
+                .formatted(BackupPlaces.MAX_PLACES, old.name()));
+      }
+    }
+    View view = node.manifest().layout().view();
+    if (!after.find(place.id()).orElseThrow().isOpen(view, Long.MAX_VALUE - 1)) {
+      warnings.add(
+          "Erasures go to this place only until your token expires. To have them go on, back up there once with a token that does not.");
+    }
+    return warnings;
   }
 
   private long ask(Command command) {

@@ -160,7 +160,9 @@ public final class ErasureSaver implements Loop.Step {
     Outcome now = submit(new Command.ReadBackupPlaces());
     BackupPlaces places = requireNonNull(now.backupPlaces());
     Place place = places.find(id).orElse(null);
-    if (place == null || places.lackedBy(place) == 0) {
+    if (place == null
+        || places.lackedBy(place) == 0
+        || !place.isOpen(manifest.layout().view(), System.currentTimeMillis())) {
       return;
     }
     keys.fetch(place, manifest.allGateways());
@@ -190,13 +192,16 @@ public final class ErasureSaver implements Loop.Step {
           place.name());
       return;
     }
-    var saved = new BackupPlaces.Saved(snapshot, erasures, copy(place, archive, snapshot));
+    DigestSettings digests = manifest.digests(host.scheduler().after(Timing.ATTEMPT_TIMEOUT));
+    var source = new ErasureLog.Source(cluster, snapshot, digests);
+    var saved = new BackupPlaces.Saved(snapshot, erasures, copy(place, archive, source, newest));
     var _ = submit(new Command.NoteErasuresSaved(place.run(), saved));
   }
 
   /// Writes what a place lacks of each group's list at a snapshot, and returns what it then has.
-  private List<Prefix> copy(Place place, Archive archive, long snapshot) {
-    DigestSettings digests = manifest.digests(host.scheduler().after(Timing.ATTEMPT_TIMEOUT));
+  private List<Prefix> copy(
+      Place place, Archive archive, ErasureLog.Source source, ListName newest) {
+    long snapshot = source.snapshot();
     var log = new ErasureLog(archive);
     GroupSet set = manifest.layout().sets().at(snapshot);
     // After a regrouping the lists are others, and are written again from their starts.
@@ -228,11 +233,7 @@ public final class ErasureSaver implements Loop.Step {
       if (left.isEmpty() || unwritten.size() >= ErasureLog.ENTRY_HOUSEHOLDS) {
         unwritten.stream()
             .gather(Gatherers.windowFixed(ErasureLog.ENTRY_HOUSEHOLDS))
-            .forEach(
-                entry -> {
-                  log.add(entry, digests);
-                  var _ = requireThere(place, archive);
-                });
+            .forEach(entry -> log.add(entry, source, newest));
         unwritten.clear();
       }
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
 import reach.manifest.Bulletin;
+import reach.manifest.ClusterStatus;
 import reach.shard.HeldHouseholds;
 
 /// Keeps the shard nodes from being sent more households than their heaps hold. The catalog has
@@ -162,7 +163,7 @@ final class Capacity {
     full = anyFull ? full : FullDisks.obstacle(observation).orElse(null);
     List<String> warnings = new ArrayList<>();
     if (full != null) {
-      warnings.add("No pairs can be added, because " + full);
+      warnings.add(ClusterStatus.FULL + ", because " + full);
     } else if (!filling.isEmpty()) {
       warnings.add(
           "Households take over %d%% of the room for them on %s. No pairs can be added once a node is full."

@@ -12,6 +12,7 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.Days;
+import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.manifest.Expiry;
 import reach.manifest.Restore;
@@ -98,7 +99,7 @@ public final class ExpiryClient {
 
   /// Lets pairs expire by a date that has jumped. It must be the one that the voters show now, so a
   /// late or repeated call confirms no other.
-  public void confirm(LocalDate named, Deadline deadline) {
+  public void confirm(LocalDate named, ChangeRequest asked, Deadline deadline) {
     while (true) {
       VotedDate date = retrying(votes, deadline);
       if (date.day() != Days.of(named)) {
@@ -110,7 +111,7 @@ public final class ExpiryClient {
       if (date.unconfirmedDays() == 0 && read(deadline).today() == date.day()) {
         return;
       }
-      manifest.submit(new Command.SetDate(date.state().today(), date.day()), deadline);
+      manifest.submitFor(asked, new Command.SetDate(date.state().today(), date.day()), deadline);
     }
   }
 

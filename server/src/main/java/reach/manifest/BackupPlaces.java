@@ -1,6 +1,8 @@
 package reach.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -20,11 +22,15 @@ public record BackupPlaces(
   /// Each erasure is written to all, and a script may name a new folder for every backup.
   public static final int MAX_PLACES = 10;
 
+  /// Each [PlaceUser] has [#MAX_PLACES] of its own. Past this many, only operators get more.
+  public static final int MAX_PLACES_OF_ALL = 100;
+
   /// @param name a folder's path, or `s3://bucket/prefix`
   /// @param endpoint that of S3; empty for Amazon's own, and for a folder
   /// @param region that of S3; empty for a folder
   /// @param run drawn at random for each run of a backup
   /// @param series with `snapshot` and `cluster`, names the cluster's last backup there
+  /// @param users empty below level 10, which stands for [PlaceUser#OPERATORS]
   public record Place(
       String name,
       String endpoint,
@@ -33,7 +39,30 @@ public record BackupPlaces(
       long series,
       long snapshot,
       String cluster,
-      Saved saved) {
+      Saved saved,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PlaceUser> users) {
+    public Place {
+      users = List.copyOf(Objects.requireNonNullElse(users, List.of()));
+    }
+
+    /// Whether erasures may be written there: not once all who backed up there have lost the right.
+    public boolean isOpen(View view, long wallMillis) {
+      return allUsers().stream().anyMatch(user -> user.isInForce(view, wallMillis));
+    }
+
+    private List<PlaceUser> allUsers() {
+      return users.isEmpty() ? List.of(PlaceUser.OPERATORS) : users;
+    }
+
+    /// A token that is issued anew under its name stands in for the old one.
+    private List<PlaceUser> usersBut(PlaceUser one) {
+      return allUsers().stream().filter(user -> !user.name().equals(one.name())).toList();
+    }
+
+    private Place with(Saved nowSaved, List<PlaceUser> nowUsers) {
+      return new Place(name, endpoint, region, run, series, snapshot, cluster, nowSaved, nowUsers);
+    }
+
     public boolean namesBucket() {
       return !region.isEmpty();
     }
@@ -88,11 +117,29 @@ public record BackupPlaces(
   }
 
   /// The place may be on another disk than before, so it is known to have only what this backup
-  /// has.
+  /// has. Its sender keeps only its own last places, and never ends another's use of one.
   public BackupPlaces afterBackup(Place place) {
+    PlaceUser sender = place.allUsers().getFirst();
     List<Place> others = without(other -> other.id().equals(place.id())).places;
-    Stream<Place> kept = others.stream().skip(Math.max(0, others.size() + 1 - MAX_PLACES));
-    return withPlaces(Stream.concat(kept, Stream.of(place)));
+    List<Place> own =
+        others.stream().filter(other -> !other.usersBut(sender).equals(other.allUsers())).toList();
+    List<Place> dropped = own.subList(0, Math.max(0, own.size() + 1 - MAX_PLACES));
+    Stream<Place> kept =
+        others.stream()
+            .filter(other -> !dropped.contains(other) || !other.usersBut(sender).isEmpty())
+            .map(
+                other ->
+                    dropped.contains(other)
+                        ? other.with(other.saved, other.usersBut(sender))
+                        : other);
+    List<PlaceUser> users =
+        Stream.concat(
+                find(place.id()).stream().flatMap(old -> old.usersBut(sender).stream()),
+                Stream.of(sender))
+            .toList();
+    boolean namesNone = users.equals(List.of(PlaceUser.OPERATORS));
+    return withPlaces(
+        Stream.concat(kept, Stream.of(place.with(place.saved, namesNone ? List.of() : users))));
   }
 
   /// It changes nothing if another backup has gone to the place since that run.
@@ -102,15 +149,7 @@ public record BackupPlaces(
             .map(
                 old ->
                     old.run == run && saved.snapshot > old.saved.snapshot
-                        ? new Place(
-                            old.name,
-                            old.endpoint,
-                            old.region,
-                            run,
-                            old.series,
-                            old.snapshot,
-                            old.cluster,
-                            saved)
+                        ? old.with(saved, old.users)
                         : old));
   }
 
@@ -130,7 +169,7 @@ public record BackupPlaces(
   /// What `status` says.
   ///
   /// @param hasBackups whether the cluster has made a backup, or was filled from one
-  public List<String> warnings(boolean hasBackups) {
+  public List<String> warnings(boolean hasBackups, Predicate<Place> isOpen) {
     if (hasBackups && !hadPlace && erasures > 0) {
       return List.of(
           "No place has the %s since the restore or upgrade, so a restore would undo that. Back up, after a restore with --take-over for the same place."
@@ -140,12 +179,18 @@ public record BackupPlaces(
         .filter(place -> lackedBy(place) > 0)
         .map(
             place ->
-                "The backups' place %s lacks %s, which a restore from it would undo. Gateways write there once they can reach it%s, and their logs say why not."
+                "The backups' place %s lacks %s, which a restore from it would undo. %s"
                     .formatted(
-                        place.name,
-                        count(lackedBy(place)),
-                        place.namesBucket() ? " and have its keys" : ""))
+                        place.name, count(lackedBy(place)), remedyFor(place, isOpen.test(place))))
         .toList();
+  }
+
+  private static String remedyFor(Place place, boolean isOpen) {
+    return isOpen
+        ? "Gateways write there once they can reach it%s, and their logs say why not."
+            .formatted(place.namesBucket() ? " and have its keys" : "")
+        : "It gets none, since the token of %s has ended. Back up there again, or run `reach backup --forget`."
+            .formatted(place.allUsers().getLast().name());
   }
 
   private static String count(long erasures) {

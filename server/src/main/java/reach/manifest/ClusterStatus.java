@@ -50,6 +50,9 @@ public record ClusterStatus(
   /// How the warning begins that names the load which holds up a regrouping.
   public static final String AWAITS_A_LOAD = "The regrouping waits for an open load";
 
+  /// How the warning begins of a cluster that is full.
+  public static final String FULL = "No pairs can be added";
+
   /// How the warning begins that names segments, which may be any team's.
   public static final String DOUBTED = "Copies differed in these segments";
 
@@ -114,9 +117,13 @@ public record ClusterStatus(
     return withOnly(Stream.concat(warnings.stream(), more.stream()).toList());
   }
 
-  /// As a team's token may see it.
-  public ClusterStatus namingNoSegments() {
-    return withOnly(warnings.stream().filter(warning -> !warning.startsWith(DOUBTED)).toList());
+  /// As a team's token may see it: with only the warnings that explain its refusals, and are known
+  /// to name nothing of another team's.
+  public ClusterStatus forATeam() {
+    return withOnly(
+        warnings.stream()
+            .filter(warning -> Stream.of(RESTORING, FULL).anyMatch(warning::startsWith))
+            .toList());
   }
 
   private ClusterStatus withOnly(List<String> changed) {

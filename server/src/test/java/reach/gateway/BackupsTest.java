@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,10 +15,12 @@ import reach.backup.JobStatus;
 import reach.backup.Order;
 import reach.base.Reason;
 import reach.io.s3.S3Access;
+import reach.manifest.BackupPlaces;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.runtime.Versioned;
 import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 
 class BackupsTest extends WithGateway {
   private static final String TO_FOLDER = "{\"id\": \"1\", \"place\": \"/backups\"}";
@@ -53,11 +57,43 @@ class BackupsTest extends WithGateway {
          "s3": {"access_key_id": "key", "secret_access_key": "secret"}}""");
     var location = new Location("s3://a/b", new S3Access("", "us-east-1", "key", "secret", ""));
     assertThat(orders)
-        .containsExactly(new Order(Order.Kind.RESTORE, "1", location, 4L, 2L, false, false));
+        .containsExactly(new Order(Order.Kind.RESTORE, "1", location, 4L, 2L, false, false, null));
     server.post("/v1/backups", "{\"id\": \"1\", \"place\": \"/a\", \"take_over\": true}");
     assertThat(orders.getLast()).returns(true, Order::insist).returns(false, Order::newPlace);
     server.post("/v1/backups", "{\"id\": \"1\", \"place\": \"/a\", \"new_place\": true}");
     assertThat(orders.getLast()).returns(false, Order::insist).returns(true, Order::newPlace);
+  }
+
+  @Test
+  void anOrderNamesASenderThatMayEndAndForgettingAPlaceIsInTheHistory() {
+    server.found(FormatLevel.FOURTH);
+    List<Order> orders = new ArrayList<>();
+    server.backups =
+        order -> {
+          orders.add(order);
+          return new JobStatus("starting", null, null);
+        };
+    json(sendAs("nightly", "backup", TO_FOLDER), 202);
+    json(sendAs("ann", "operator", TO_FOLDER), 202);
+    assertThat(orders).extracting("sender.name").containsExactly("nightly", null);
+
+    var saved = new BackupPlaces.Saved(0, 0, List.of());
+    apply(
+        new Command.NoteBackupPlace(
+            new BackupPlaces.Place("/backups", "", "", 7, 1, 0, "c", saved, List.of())));
+    json(sendAs("olga", "operator", TO_FOLDER.replace("}", ", \"forget\": true}")), 200);
+    assertThat(json(server.get("/v1/history"), 200).at("/entries/0").toString())
+        .contains("olga", "forgot the backups' place /backups");
+  }
+
+  private HttpResponse<String> sendAs(String name, String role, String order) {
+    String wanted = "{\"name\": \"%s\", \"role\": \"%s\"}".formatted(name, role);
+    String token = json(server.post("/v1/tokens", wanted), 201).get("token").asString();
+    return server.send(
+        server
+            .anonymous("/v1/backups")
+            .header("Authorization", "Bearer " + token)
+            .POST(BodyPublishers.ofString(order)));
   }
 
   @Test

@@ -54,6 +54,15 @@ class DateJumpTest extends WithStores {
     assertThat(warnings()).isEmpty();
   }
 
+  @Test
+  void aConfirmedDateHasOneEntryInTheHistory() throws IOException {
+    begin(FormatLevel.FOURTH);
+    showDay(7);
+    json(confirm(7), 200);
+    json(confirm(7), 200);
+    assertThat(server.get("/v1/history").body()).containsOnlyOnce("confirmed the date 2027-01-17");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {FormatLevel.SECOND, FormatLevel.THIRD})
   void clocksThatAreMendedInTimeCostNothingAndNeedNoConfirmation(int level) throws IOException {

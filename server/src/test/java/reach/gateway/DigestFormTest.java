@@ -246,15 +246,13 @@ class DigestFormTest extends WithStores {
     assertHolds("s", HEX);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soDoesOneThatWasFoundedAtLevel8AndHasHadNoBase64(boolean hasDigests) throws IOException {
-    String stored = hasDigests ? HEX : "h";
+  @Test
+  void soDoesOneThatWasFoundedAtLevel8AndHasHadHexadecimalButNoBase64() throws IOException {
     foundAt(FormatLevel.SECOND);
     String ordinary = "0ujtsYcgvSTl8PAuAdqWYSMnLOw";
-    upgradeAfter(() -> List.of(stored, ordinary).forEach(this::add));
+    upgradeAfter(() -> List.of(HEX, ordinary).forEach(this::add));
     List.of(BASE64, URL, ordinary).forEach(this::add);
-    assertHolds("s", stored, HEX, ordinary);
+    assertHolds("s", HEX, ordinary);
   }
 
   @ParameterizedTest
@@ -287,20 +285,91 @@ class DigestFormTest extends WithStores {
     upgradeAfter(
         () -> {
           add(stored);
-          var parts = ErasureSlices.of(List.of(Household.of(erased)), new Sharding(6, 3));
-          var request = new ChangeRequest(null, new ChangeRequest.Erase());
-          Deadline deadline = Deadline.after(Duration.ofMinutes(1));
-          var _ =
-              server.backend.blocks().append(BlockParts.of(parts), request, () -> false, deadline);
+          eraseInOneForm(erased);
         });
     json(setForm(erasedInHex ? "base64" : "hex", false), 200);
     server.beforeErased = DigestFormTest::beAway;
     problem(batch("", "s," + erased + ",add"), 503);
-    add(stored);
+    problem(batch("", "s," + stored + ",add"), 503);
 
     server.beforeErased = () -> {};
     add(erased);
     assertHolds("s");
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "UNKNOWN")
+  void anEarlierReleasesErasureHoldsUnderEveryForcedForm(DigestForm forced) throws IOException {
+    upgradeAfter(
+        () -> {
+          add(URL);
+          eraseInOneForm(URL);
+        });
+    json(setForm(forced.label(), true), 200);
+    SPELLINGS.forEach(this::add);
+    assertHolds("s");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5})
+  void aRemovalReachesEveryFormThatWasHashedAsWritten(int spelling) throws IOException {
+    foundAt(FormatLevel.FIRST);
+    upgradeAfter(() -> add(SPELLINGS.get(spelling)));
+    json(setForm("as_written", true), 200);
+    remove("ab".repeat(32));
+    add("ab".repeat(32));
+    // As through another gateway, so this one still has the older setting.
+    var set = new Command.SetDigestForm(64, DigestForm.HEX, DigestForm.AS_WRITTEN);
+    server.machine.apply(Versioned.write(new Envelope(0, set)));
+
+    problem(batch("", "s," + HEX + ",remove"), 503);
+    remove(HEX);
+    assertHolds("s", "ab".repeat(32));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noFormIsAssumedAndTheSameDigestInAnyOtherIsRefused(boolean padded) {
+    foundAt(FormatLevel.SECOND);
+    upgradeAfter(() -> add(padded ? URL : BARE));
+    server.knownAt = _ -> Set.of(Household.of(padded ? URL : BARE));
+    assertThat(server.get("/v1/digests").body()).doesNotContain("\"length\":64,\"form\"");
+    assertThat(problem(batch("", "s," + HEX + ",add"), 400)).contains("twice");
+    assertThat(problem(batch("", "s," + BASE64 + ",add"), 400)).contains("twice");
+  }
+
+  @Test
+  void aFormThatTheThirdLevelAssumedIsCheckedAndCanBeMended() throws IOException {
+    foundAt(FormatLevel.SECOND);
+    add(BARE);
+    server
+        .machine
+        .layout()
+        .members()
+        .forEach(
+            node ->
+                server.machine.apply(
+                    Versioned.write(new Envelope(0, new Command.Boot(node, null)))));
+    server.machine.apply(
+        Versioned.write(new Envelope(0, new Command.RaiseLevel(FormatLevel.THIRD))));
+    upgrade();
+    server.switchGateway();
+    server.knownAt = _ -> Set.of(Household.of(BARE));
+    for (String id : List.of(HEX, BASE64)) {
+      assertThat(problem(batch("", "s," + id + ",add"), 400)).contains("--form base64url_unpadded");
+    }
+
+    json(setForm("base64url_unpadded", false), 200);
+    SPELLINGS.forEach(this::add);
+    assertHolds("s", BARE);
+  }
+
+  /// As releases before 0.9.0 did.
+  private void eraseInOneForm(String id) {
+    var parts = ErasureSlices.of(List.of(Household.of(id)), new Sharding(6, 3));
+    var request = new ChangeRequest(null, new ChangeRequest.Erase());
+    Deadline deadline = Deadline.after(Duration.ofMinutes(1));
+    var _ = server.backend.blocks().append(BlockParts.of(parts), request, () -> false, deadline);
   }
 
   @ParameterizedTest

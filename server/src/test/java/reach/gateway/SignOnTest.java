@@ -136,6 +136,16 @@ class SignOnTest extends WithSignOn {
   }
 
   @Test
+  void aKeyThatCannotBeReadIsPassedOver() {
+    String old = issuer.jwt("ann", "planners");
+    issuer.oddKeys =
+        "{'kty':'EC','crv':'BP-256','x':'AA','y':'AA'}, {'kty':'RSA'}, 7, null,".replace('\'', '"');
+    issuer.replaceKey("ES256");
+    json(snapshot(issuer.jwt("ann", "planners")), 200);
+    problem(snapshot(old), 401);
+  }
+
+  @Test
   void whileTheIssuerIsDownANewGatewayAcceptsItsJwtsAndGrantsCanBeEnded() throws IOException {
     issuer.close();
     server.machine.restore(server.machine.save());

@@ -199,8 +199,12 @@ class TeamTokensTest extends WithStores {
   }
 
   @Test
-  void aTeamIsNotToldOfDoubtedSegments() {
-    List<String> warnings = List.of(ClusterStatus.DOUBTED + ": zenith/1", "A disk is full.");
+  void aTeamSeesOnlyTheWarningsThatAreMeantForIt() {
+    List<String> warnings =
+        List.of(
+            ClusterStatus.DOUBTED + ": zenith/1",
+            "Expiry waits under zenith/2.",
+            ClusterStatus.FULL + ". A disk is full.");
     var status =
         new ClusterStatus(true, "n0", 0, 0, 0, 0, 0, 0, List.of(), List.of(), null, warnings, 8);
     server.transport.serve(ClusterStatus.METHOD, (_, _) -> Versioned.write(status));

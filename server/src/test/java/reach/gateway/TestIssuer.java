@@ -14,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import no.nav.security.mock.oauth2.OAuth2Config;
 import no.nav.security.mock.oauth2.http.NettyWrapper;
 import no.nav.security.mock.oauth2.http.OAuth2HttpRequestHandler;
+import no.nav.security.mock.oauth2.http.OAuth2HttpResponse;
 import no.nav.security.mock.oauth2.token.KeyProvider;
 import no.nav.security.mock.oauth2.token.OAuth2TokenProvider;
 
@@ -30,6 +31,9 @@ public final class TestIssuer implements AutoCloseable {
 
   /// The path, query and body of each request.
   public final List<String> requests = new CopyOnWriteArrayList<>();
+
+  /// JSON to publish among its keys, with a comma after it.
+  volatile String oddKeys = "";
 
   private final NettyWrapper server = new NettyWrapper();
   private final Path loginPage;
@@ -49,7 +53,14 @@ public final class TestIssuer implements AutoCloseable {
             throw new IllegalStateException("the server has yet to close its port");
           }
           requests.add(request.getUrl() + " " + request.getBody());
-          return handler.getAuthorizationServer().invoke(request);
+          OAuth2HttpResponse reply = handler.getAuthorizationServer().invoke(request);
+          return !request.getUrl().toString().endsWith("/jwks")
+              ? reply
+              : new OAuth2HttpResponse(
+                  reply.getHeaders(),
+                  reply.getStatus(),
+                  reply.getBody().replaceFirst("\\[", "[" + oddKeys),
+                  null);
         });
     url = "http://127.0.0.1:" + server.port() + "/default";
   }

@@ -16,6 +16,7 @@ import reach.base.Refusal;
 ///     backups/NAME                 a [Backup], under its [ListName]
 ///     backups/.pending-NAME        the same, while it is being finished
 ///     backups/.withdrawn-NAME      says that NAME is of a failed backup
+///     backups/.receipts/           each [ErasureReceipt]
 ///     spares/NAME                  the same again
 ///     erasures/, spare-erasures/   the [ErasureLog]
 ///     generations/ID               the open [BackupGeneration]
@@ -237,6 +238,10 @@ public final class Archive implements AutoCloseable {
 
   void put(String path, byte[] content) {
     change(path, () -> place.put(path, content));
+  }
+
+  void putBeside(ListName witness, String path, byte[] content) {
+    change(path, () -> place.putBeside(witness.path(), path, content));
   }
 
   void putOnce(String path, byte[] content) {

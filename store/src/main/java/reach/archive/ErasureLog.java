@@ -1,15 +1,18 @@
 package reach.archive;
 
+import static java.util.stream.Collectors.toSet;
 import static reach.base.Checks.require;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import reach.api.DigestSettings;
 import reach.base.Json;
@@ -17,24 +20,27 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.sketch.Household;
 
-/// The erasures that were written to a place between its backups. Every restore from the place
+/// The erasures that one of a place's backups may lack. Every restore from the place
 /// takes them all, so they have no order and no owner.
 ///
 ///     erasures/SHA256         an [Entry] as JSON, under its checksum
 ///     spare-erasures/SHA256   the same again
 ///
-/// Nothing names an entry, so only its second copy keeps a lost file from going unnoticed.
+/// An [ErasureReceipt] names each. It is written after the entry, and deleted before it.
 public record ErasureLog(Archive archive) {
   /// The most that one entry has.
   public static final int ENTRY_HOUSEHOLDS = SavedErasures.PAGE_HOUSEHOLDS;
+
+  /// Each is a request of its own to S3.
+  static final int ENTRIES_AT_ONCE = 16;
 
   private static final int FORMAT = 1;
   private static final List<String> FOLDERS = List.of("erasures", "spare-erasures");
   private static final Pattern NAME = Pattern.compile("[0-9a-f]{64}");
   private static final int MAX_ENTRY_BYTES = 8 << 20;
 
-  /// How many households a prune holds in memory at once.
-  private static final int PRUNED_AT_ONCE = 1_000_000;
+  /// How many households a prune or a backup holds in memory at once.
+  private static final int HELD_AT_ONCE = 1_000_000;
 
   /// @param digests the settings of the cluster that erased them
   /// @param page as in [SavedErasures]
@@ -45,16 +51,94 @@ public record ErasureLog(Archive archive) {
     }
   }
 
+  /// A snapshot at which some households are erased, and its cluster's settings then or later.
+  public record Source(String cluster, long snapshot, DigestSettings digests) {}
+
   /// Durably adds an entry, and reads it back.
-  public void add(List<Household> households, DigestSettings digests) {
+  ///
+  /// @param witness a backup without which this is not the place
+  public void add(List<Household> households, Source source, ListName witness) {
     require(households.size() <= ENTRY_HOUSEHOLDS, "too many erasures for one entry");
-    byte[] content = Json.write(new Entry(FORMAT, digests, SavedErasures.toBytes(households)));
-    for (String path : paths(Chunk.sha256Of(content))) {
-      archive.put(path, content);
-      if (!archive.holds(path, content)) {
-        throw archive.missing(path);
-      }
+    byte[] content =
+        Json.write(new Entry(FORMAT, source.digests, SavedErasures.toBytes(households)));
+    String name = Chunk.sha256Of(content);
+    paths(name).forEach(path -> archive.putBeside(witness, path, content));
+    var receipt = new ErasureReceipt(source.snapshot, source.cluster, name);
+    archive.putBeside(witness, receipt.path(), new byte[0]);
+  }
+
+  /// Adds those of a coming backup's erasures that the log and the oldest backup both lack. So no
+  /// erasure depends on a list that may be damaged or deleted while an older one stays.
+  ///
+  /// @param step runs now and then
+  public void cover(Backup coming, Runnable step) {
+    List<ListName> lists = archive.lists();
+    if (lists.isEmpty() || erasedPages(coming).isEmpty()) {
+      return;
     }
+    List<Chunk> oldest =
+        archive.readIfPossible(lists.getFirst()).map(ErasureLog::erasedPages).orElse(List.of());
+    Set<String> same = oldest.stream().map(Chunk::sha256).collect(toSet());
+    var source = new Source(coming.cluster(), coming.snapshot(), coming.digests());
+    erasedPages(coming).stream()
+        .filter(page -> !same.contains(page.sha256()))
+        .flatMap(page -> SavedErasures.load(archive, page).stream())
+        .gather(Gatherers.windowFixed(HELD_AT_ONCE))
+        .flatMap(some -> unknownAmong(some, oldest, step).stream())
+        .gather(Gatherers.windowFixed(ENTRY_HOUSEHOLDS))
+        .forEach(entry -> add(entry, source, lists.getLast()));
+  }
+
+  private Set<Household> unknownAmong(List<Household> some, List<Chunk> pages, Runnable step) {
+    Set<Household> unknown = new LinkedHashSet<>(some);
+    Stream.concat(
+            pages.stream().map(this::householdsUnlessLost),
+            names().stream()
+                .gather(Gatherers.mapConcurrent(ENTRIES_AT_ONCE, this::householdsIfReadable)))
+        .takeWhile(_ -> !unknown.isEmpty())
+        .forEach(
+            known -> {
+              step.run();
+              known.forEach(unknown::remove);
+            });
+    return unknown;
+  }
+
+  private List<Household> householdsUnlessLost(Chunk page) {
+    return archive.loadUnlessLost(page).map(SavedErasures::parse).orElse(List.of());
+  }
+
+  private List<Household> householdsIfReadable(String name) {
+    try {
+      return read(name).map(Entry::households).orElse(List.of());
+    } catch (Refusal _) {
+      return List.of();
+    }
+  }
+
+  private static List<Chunk> erasedPages(Backup backup) {
+    return Stream.concat(
+            backup.carriedErasures().stream(),
+            backup.groups().stream().flatMap(group -> group.erased().stream()))
+        .toList();
+  }
+
+  /// The receipts of entries that have gone, and whose households none of these backups lists.
+  List<ErasureReceipt> lost(List<ListName> lists) {
+    List<ErasureReceipt> receipts = ErasureReceipt.allIn(archive);
+    Set<String> present = names();
+    return receipts.stream()
+        .filter(receipt -> !present.contains(receipt.entry()))
+        .filter(receipt -> lists.stream().noneMatch(receipt::isCoveredBy))
+        // A prune may have taken both meanwhile.
+        .filter(receipt -> receipt.isIn(archive))
+        .toList();
+  }
+
+  Refusal refusalOf(ErasureReceipt lost) {
+    return archive.damaged(
+        "both copies of erasures/%s, which %s names, are missing"
+            .formatted(lost.entry(), lost.path()));
   }
 
   SortedSet<String> names() {
@@ -109,10 +193,14 @@ public record ErasureLog(Archive archive) {
     return Json.read(content, Entry.class);
   }
 
-  /// Deletes the entries whose households each of some backups lists as erased.
+  /// Deletes the entries whose households the oldest and the newest of some backups list as erased.
+  /// The oldest counts since an operator may yet delete the newest by hand.
   ///
   /// @return why it could not read the entries that it has left for that reason
-  List<String> prune(List<Backup> backups) {
+  List<String> prune(List<ListName> kept) {
+    List<Backup> backups =
+        Stream.of(kept.getFirst(), kept.getLast()).distinct().map(archive::read).toList();
+    List<ErasureReceipt> receipts = ErasureReceipt.allIn(archive);
     List<String> unreadable = new ArrayList<>();
     List<Named> held = new ArrayList<>();
     int households = 0;
@@ -126,13 +214,20 @@ public record ErasureLog(Archive archive) {
       } catch (Refusal cause) {
         unreadable.add(cause.detail());
       }
-      if (households >= PRUNED_AT_ONCE) {
-        deleteListed(held, backups);
+      if (households >= HELD_AT_ONCE) {
+        deleteListed(held, backups, receipts);
         held.clear();
         households = 0;
       }
     }
-    deleteListed(held, backups);
+    deleteListed(held, backups, receipts);
+    for (ErasureReceipt lost : lost(List.of())) {
+      if (lost.isCoveredBy(kept.getFirst())) {
+        archive.delete(lost.path());
+      } else if (kept.stream().noneMatch(lost::isCoveredBy)) {
+        unreadable.add(refusalOf(lost).detail());
+      }
+    }
     strays().stream().filter(path -> path.endsWith(".tmp")).forEach(archive::delete);
     return unreadable;
   }
@@ -146,18 +241,19 @@ public record ErasureLog(Archive archive) {
         .allMatch(own -> own.refolded() != null || !own.mayMissErasuresOf(entry.digests()));
   }
 
-  private void deleteListed(List<Named> entries, List<Backup> backups) {
+  private void deleteListed(
+      List<Named> entries, List<Backup> backups, List<ErasureReceipt> receipts) {
     List<Named> listed = new ArrayList<>(entries);
     for (Backup backup : entries.isEmpty() ? List.<Backup>of() : backups) {
       Set<Household> unlisted = new HashSet<>();
       listed.forEach(entry -> unlisted.addAll(entry.households()));
-      Stream.concat(
-              backup.carriedErasures().stream(),
-              backup.groups().stream().flatMap(group -> group.erased().stream()))
-          .flatMap(page -> archive.loadUnlessLost(page).stream())
-          .forEach(page -> SavedErasures.parse(page).forEach(unlisted::remove));
+      erasedPages(backup).forEach(page -> householdsUnlessLost(page).forEach(unlisted::remove));
       listed.removeIf(entry -> entry.households().stream().anyMatch(unlisted::contains));
     }
+    Set<String> names = listed.stream().map(Named::name).collect(toSet());
+    receipts.stream()
+        .filter(receipt -> names.contains(receipt.entry()))
+        .forEach(receipt -> archive.delete(receipt.path()));
     listed.forEach(entry -> paths(entry.name()).forEach(archive::delete));
   }
 

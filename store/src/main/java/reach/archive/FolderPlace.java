@@ -4,9 +4,11 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +41,17 @@ record FolderPlace(Path root) implements Place {
       Files.deleteIfExists(temporary);
     }
     syncName(file);
+  }
+
+  @Override
+  public void putBeside(String witness, String name, byte[] content) throws IOException {
+    try (DirectoryStream<Path> folder = Files.newDirectoryStream(root)) {
+      if (folder instanceof SecureDirectoryStream<Path> held) {
+        new OpenFolder(root, held).putBeside(witness, name, content);
+      } else {
+        Place.super.putBeside(witness, name, content);
+      }
+    }
   }
 
   private void syncName(Path file) throws IOException {

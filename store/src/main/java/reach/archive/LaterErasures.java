@@ -27,9 +27,6 @@ import reach.sketch.Household;
 /// It also has those that the backup's own cluster had [forgotten][ForgottenErasures], and all of
 /// the place's [ErasureLog].
 public final class LaterErasures {
-  /// Each is a request of its own to S3.
-  private static final int ENTRIES_AT_ONCE = 16;
-
   /// What one backup adds to those that are newer.
   ///
   /// @param groups each has its new pages of erasures, or none if only its store tells
@@ -146,6 +143,11 @@ public final class LaterErasures {
       }
     }
     useCarried(use, taken);
+    var log = new ErasureLog(archive);
+    for (ErasureReceipt lost :
+        log.lost(Stream.concat(Stream.of(restored), later.stream()).toList())) {
+      skipOrRefuse("the erasures since a backup", false, log.refusalOf(lost));
+    }
     if (!lists.contains(restored)) {
       throw new Refusal(
           Reason.CONFLICT, "%s. %s".formatted(archive.missing(restored.path()).detail(), REMOUNT));
@@ -162,7 +164,9 @@ public final class LaterErasures {
     // Only a prune may have taken one away, and not a mount that was gone for a moment.
     names.addAll(readableEntries);
     names.stream()
-        .gather(Gatherers.mapConcurrent(ENTRIES_AT_ONCE, name -> Map.entry(name, read(log, name))))
+        .gather(
+            Gatherers.mapConcurrent(
+                ErasureLog.ENTRIES_AT_ONCE, name -> Map.entry(name, read(log, name))))
         .flatMap(
             named -> {
               step.run();

@@ -1,6 +1,7 @@
 package reach.archive;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,6 +17,18 @@ interface Place extends AutoCloseable {
   /// The same without retries, so that no copy of the request is on its way if it succeeds.
   default void putOnce(String name, byte[] content) throws IOException {
     put(name, content);
+  }
+
+  /// Makes an object and reads it back, but only in a place that has another. So nothing lands in
+  /// the folder under an absent mount.
+  default void putBeside(String witness, String name, byte[] content) throws IOException {
+    if (get(witness, 0).isEmpty()) {
+      throw new NoSuchFileException(witness);
+    }
+    put(name, content);
+    if (!holds(name, content)) {
+      throw new IOException("it does not read back as it was written");
+    }
   }
 
   /// An object's content, or at least its first `limit` bytes. Empty if there is no such object.

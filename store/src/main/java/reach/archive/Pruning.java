@@ -102,10 +102,7 @@ public record Pruning(Archive archive) {
     withdrawn.forEach(list -> archive.delete(Copy.WITHDRAWN.path(list)));
     dropped.forEach(list -> archive.delete(list.path()));
     unneeded.forEach(archive::delete);
-    // The oldest too, since an operator may yet delete the newest by hand.
-    List<Backup> ends =
-        Stream.of(kept.getFirst(), kept.getLast()).distinct().map(archive::read).toList();
-    List<String> unreadableErasures = new ErasureLog(archive).prune(ends);
+    List<String> unreadableErasures = new ErasureLog(archive).prune(kept);
     return new Result(
         Stream.concat(unreplaced.stream(), kept.stream()).map(ListName::snapshot).toList(),
         unreplaced,

@@ -3,10 +3,12 @@ package reach.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,12 +45,18 @@ class ErasureLogTest {
     Chunk store = new SavedStore("a/0", List.of()).save(writer);
     List<Chunk> pages = SavedErasures.save(Households.of(households(erased)), writer);
     var group = new Backup.Group("n0", store, 0, 0, pages);
-    return archive.finish(
-        TestBackups.list("a", snapshot, List.of(), List.of(group)), generation, 0, false);
+    Backup backup = TestBackups.list("a", snapshot, List.of(), List.of(group));
+    log.cover(backup, () -> {});
+    return archive.finish(backup, generation, 0, false);
   }
 
   private void erase(String... ids) {
-    log.add(households(ids), DigestSettings.NEW);
+    erase(DigestSettings.NEW, ids);
+  }
+
+  private void erase(DigestSettings digests, String... ids) {
+    ListName newest = archive.newest().orElse(first);
+    log.add(households(ids), new ErasureLog.Source("a", newest.snapshot() + 1, digests), newest);
   }
 
   private static List<Household> logged(LaterErasures later) {
@@ -113,6 +121,72 @@ class ErasureLogTest {
   }
 
   @Test
+  void erasuresThatCameWithABackupOutliveItsListAndAPrune() {
+    erase("a");
+    backUp(2, "a", "b");
+    ListName broken = backUp(3, "a", "b", "c");
+    assertThat(log.names()).as("nothing is written twice").hasSize(3);
+
+    archive.delete(broken.path());
+    new Pruning(archive).run(7);
+    assertThat(logged(later(false))).containsExactlyInAnyOrderElementsOf(households("a", "b", "c"));
+  }
+
+  @Test
+  void aBackupWritesNoErasureThatTheOldestHas() {
+    backUp(2, "a");
+    new Pruning(archive).run(1);
+    backUp(3, "a");
+    assertThat(log.names()).isEmpty();
+    assertThat(ErasureReceipt.allIn(archive)).isEmpty();
+  }
+
+  @Test
+  void theLossOfBothCopiesIsNoticedUntilABackupHasMendedIt() throws IOException {
+    erase("a");
+    erase("b");
+    for (Path copy : copies()) {
+      Files.delete(copy);
+    }
+    assertThatThrownBy(() -> logged(later(false)))
+        .hasMessageContainingAll("both copies", "--skip-unreadable-erasures");
+    LaterErasures skipping = later(true);
+    assertThat(logged(skipping)).hasSize(1);
+    assertThat(skipping.warnings()).singleElement().asString().contains("both copies");
+    assertThat(new Pruning(archive).run(7).unreadableErasures()).hasSize(1);
+
+    backUp(2, "a", "b");
+    assertThat(logged(later(false))).containsExactlyInAnyOrderElementsOf(households("a", "b"));
+    assertThat(new Pruning(archive).run(1).unreadableErasures()).isEmpty();
+    assertThat(ErasureReceipt.allIn(archive)).isEmpty();
+  }
+
+  @Test
+  void nothingIsWrittenUnderAnAbsentMount() throws IOException {
+    Files.move(place, temp.resolve("away"));
+    assertThatThrownBy(() -> erase("a")).hasMessageContaining("cannot use");
+    assertThat(place).doesNotExist();
+    Files.createDirectory(place);
+    assertThatThrownBy(() -> erase("a")).hasMessageContaining("cannot use");
+    assertThat(place).isEmptyDirectory();
+  }
+
+  @Test
+  void aWriteStaysInThePlaceThoughItsMountGoesMeanwhile() throws IOException {
+    erase("a");
+    Path away = temp.resolve("away");
+    try (var held = Files.newDirectoryStream(place)) {
+      assumeTrue(held instanceof SecureDirectoryStream<Path>);
+      Files.move(place, away);
+      Files.createDirectory(place);
+      new OpenFolder(place, (SecureDirectoryStream<Path>) held)
+          .putBeside(first.path(), "erasures/x", new byte[] {1});
+    }
+    assertThat(away.resolve("erasures/x")).hasBinaryContent(new byte[] {1});
+    assertThat(place).isEmptyDirectory();
+  }
+
+  @Test
   void aHalfWrittenFileIsNamedAndPruned() {
     archive.put("erasures/half.tmp", new byte[3]);
     LaterErasures later = later(false);
@@ -148,7 +222,7 @@ class ErasureLogTest {
 
   @Test
   void anEntryFromAnotherCaseOfDigestsMarksTheRestoreAndOutlivesAPrune() {
-    log.add(households("a"), DigestSettings.NEW.with(64, DigestCase.UPPER));
+    erase(DigestSettings.NEW.with(64, DigestCase.UPPER), "a");
     ListName newest = backUp(2, "a");
     new Pruning(archive).run(1);
     var later = new LaterErasures(archive, newest, false);

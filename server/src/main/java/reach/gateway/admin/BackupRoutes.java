@@ -13,6 +13,7 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.gateway.http.Backend;
+import reach.gateway.http.Caller;
 import reach.gateway.http.Exchange;
 import reach.gateway.http.JsonBody;
 import reach.gateway.http.JsonBody.Fields;
@@ -21,7 +22,9 @@ import reach.gateway.http.Reply;
 import reach.io.s3.S3Access;
 import reach.manifest.BackupPlaces;
 import reach.manifest.Command;
+import reach.manifest.PlaceUser;
 import reach.manifest.client.ManifestClient;
+import reach.wire.FormatLevel;
 
 /// Backs up and restores. Both take long, so the client repeats its request while the answer is
 /// 202.
@@ -91,7 +94,7 @@ public record BackupRoutes(Backend.Backups backups, ManifestClient manifest) {
       throw new Refusal(Reason.FORBIDDEN, "only an operator may forget a place, or take one over");
     }
     if (kind == Order.Kind.BACKUP && body.flag(FORGET)) {
-      return forget(Location.canonical(body.text("place")), exchange.deadline());
+      return forget(Location.canonical(body.text("place")), exchange);
     }
     var location = new Location(body.text("place"), access(body));
     boolean insist = body.flag(kind == Order.Kind.BACKUP ? TAKE_OVER : SKIP_ERASURES);
@@ -103,7 +106,8 @@ public record BackupRoutes(Backend.Backups backups, ManifestClient manifest) {
             body.whole("snapshot"),
             body.whole("series"),
             insist,
-            body.flag(NEW_PLACE));
+            body.flag(NEW_PLACE),
+            kind == Order.Kind.BACKUP ? senderOf(exchange) : null);
     if (exchange.senderHasGone()) {
       throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
     }
@@ -117,11 +121,23 @@ public record BackupRoutes(Backend.Backups backups, ManifestClient manifest) {
         : Reply.of(200, Reply.JSON, status.result());
   }
 
+  /// Null for an operator whose token lasts, and for all below format level 10.
+  private @Nullable PlaceUser senderOf(Exchange exchange) {
+    Caller caller = exchange.caller();
+    boolean lasts = caller.isOperator() && caller.endMillis() == Long.MAX_VALUE;
+    return lasts || manifest.layout().view().level() < FormatLevel.FOURTH
+        ? null
+        : new PlaceUser(exchange.tokenName(), caller.bearer(), caller.subject());
+  }
+
   /// Has no more erasures written to a place, and names the places that are left.
-  private Reply forget(String place, Deadline deadline) {
+  private Reply forget(String place, Exchange exchange) {
+    Deadline deadline = exchange.deadline();
     for (BackupPlaces.Place known : manifest.backupPlaces(deadline).places()) {
       if (known.name().equals(place)) {
-        var _ = manifest.submit(new Command.ForgetBackupPlace(known.run()), deadline);
+        var _ =
+            manifest.submitFor(
+                exchange.caller().unkeyed(), new Command.ForgetBackupPlace(known.run()), deadline);
       }
     }
     List<BackupPlaces.Place> left = manifest.backupPlaces(deadline).places();

@@ -230,7 +230,7 @@ public record ControlRoutes(Backend backend, ClusterName cluster) {
                       .formatted(ClusterStatus.AWAITS_A_LOAD, id)));
     }
     if (!exchange.caller().scope().equals(Scope.ALL)) {
-      status = status.namingNoSegments();
+      status = status.forATeam();
     }
     Deadline briefly = exchange.deadline().atMost(Timing.QUICK_TIMEOUT);
     Optional<VotedDate> date = backend.dating().expiry().dateForReport(briefly);

@@ -70,6 +70,11 @@ public final class DigestFolder {
       new Int2ObjectArrayMap<>();
 
   private final OtherEncodings encodings = new OtherEncodings();
+  private final UnpaddedTwins unpadded = new UnpaddedTwins();
+
+  /// The lengths of which [UnpaddedTwins#isAssumed] holds.
+  private long assumed;
+
   private long lookAlikes;
   private final OtherSpellings spellings = new OtherSpellings();
 
@@ -113,19 +118,22 @@ public final class DigestFolder {
     if (!removes && form != DigestForm.HEX) {
       noteBase64(converter, bytes, from, characters);
     }
-    if (converter.isIdle()) {
-      return null;
-    }
     if (!removes) {
       converter.noteSpellings(bytes, from, characters, spellings);
+      if (!form.lacksPadding() && (assumed >>> DigestCases.shiftOf(length) & 1) != 0) {
+        unpadded.add(bytes, from, characters);
+      }
     }
-    return converter;
+    return converter.isIdle(removes) ? null : converter;
   }
 
   private FormConverter converterFor(int length, DigestForm form) {
     // Ordinary IDs pass for Base64 with no padding, and must not each cost a read.
     if (!settingsWereRead || (!form.lacksPadding() && mayBeOutdated(length))) {
       refresh();
+    }
+    if (UnpaddedTwins.isAssumed(length, settings)) {
+      assumed |= 1L << DigestCases.shiftOf(length);
     }
     FormSetting setting = settings.formOf(length);
     int hexCase =
@@ -135,12 +143,14 @@ public final class DigestFolder {
     if (form != DigestForm.HEX && setting.storedFormOf(form) == DigestForm.HEX) {
       var _ = noteCase(length, hexCase);
     }
-    return new FormConverter(setting, form, hexCase, settings.refolded() != null);
+    boolean foldsHex = DigestUse.foldedBy(settings.caseOf(length)) != 0;
+    return new FormConverter(setting, form, hexCase, foldsHex, settings.refolded() != null);
   }
 
   /// Only the catalog knows whether another gateway has begun to add digests in Base64.
   private boolean mayBeOutdated(int length) {
     return OtherEncodings.watches(length, settings)
+        || UnpaddedTwins.isAssumed(length, settings)
         || settings.caseOf(length) == DigestCase.UNKNOWN;
   }
 
@@ -227,10 +237,11 @@ public final class DigestFolder {
                 .toList());
     var _ = use.judge(settings).orRefuse();
     secondCase().ifPresent(this::refuseSecondCase);
+    unpadded.refuseIfStored(knownAmong);
     if (settings.lists(BASE64) || encodings.isEmpty()) {
       return use;
     }
-    List<String> suspects = encodings.storedInOtherForm(settings, knownAmong);
+    List<String> suspects = encodings.storedInOtherForm(knownAmong);
     if (destination != Destination.OTHER_LOAD) {
       OtherEncodings.refuseFirst(suspects);
     }

@@ -3,7 +3,6 @@ package reach.gateway.batch;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static reach.api.DigestForm.HEX;
 
-import java.util.List;
 import java.util.stream.Stream;
 import reach.api.DigestForm;
 import reach.api.DigestText;
@@ -24,28 +23,40 @@ public final class FormConverter {
   private final DigestForm written;
   private final DigestForm stored;
 
-  /// The other forms in which such a digest may have been stored or erased.
+  /// The other forms in which such a digest may have been stored.
   private final DigestForm[] earlier;
 
   private final DigestText digest;
   private final int hexCase;
+  private final boolean foldsHex;
   private final boolean checksErasures;
 
   /// @param hexCase that of the hexadecimal that it writes, as for [IdRules#putInCase]
+  /// @param foldsHex whether hexadecimal in another case is the same household
   /// @param refolded see [reach.api.DigestSettings#refolded]
-  FormConverter(FormSetting setting, DigestForm written, int hexCase, boolean refolded) {
+  FormConverter(
+      FormSetting setting, DigestForm written, int hexCase, boolean foldsHex, boolean refolded) {
     this.written = written;
     this.hexCase = hexCase;
+    this.foldsHex = foldsHex;
     use = new FormUse(setting, written);
     stored = setting.storedFormOf(written);
+    // What was hashed as written may be in any form, since nothing can check an operator's word.
+    boolean joinsForms = stored == setting.form();
     earlier =
         setting.earlier().stream()
-            .map(form -> form.converts() ? form : written)
+            .flatMap(
+                form ->
+                    form.converts()
+                        ? Stream.of(form)
+                        : joinsForms
+                            ? Stream.of(DigestForm.values()).filter(DigestForm::converts)
+                            : Stream.of(written))
             .filter(form -> form != stored)
             .distinct()
             .toArray(DigestForm[]::new);
     digest = new DigestText(setting.length());
-    checksErasures = refolded || setting.erasedAsWritten() != null;
+    checksErasures = (refolded && setting.form().converts()) || setting.erasedAsWritten() != null;
   }
 
   FormUse use() {
@@ -56,30 +67,43 @@ public final class FormConverter {
     return stored;
   }
 
-  /// Whether [#pass] would only hand the ID on.
-  boolean isIdle() {
-    return stored == written && earlier.length == 0;
+  /// Whether [#pass] would only hand such a row's ID on.
+  boolean isIdle(boolean removes) {
+    return stored == written && (!removes || earlier.length == 0);
   }
 
-  /// Notes the spellings under which an added digest may be erased, if erasures may have missed the
-  /// stored one. Call it before the ID's case is folded.
+  /// Notes an added digest, if erasures may have been made in another form alone. Call it before
+  /// the ID's case is folded.
   void noteSpellings(byte[] bytes, int from, int length, OtherSpellings spellings) {
-    if (!checksErasures) {
-      return;
+    if (checksErasures) {
+      spellings.add(new Digest(new String(bytes, from, length, US_ASCII)));
     }
-    String id = new String(bytes, from, length, US_ASCII);
-    List<Household> others =
-        Stream.concat(Stream.of(written, stored), Stream.of(earlier))
-            .flatMap(form -> OtherSpellings.everyCaseOf(DigestText.converted(id, form)).stream())
-            .distinct()
-            .toList();
-    if (stored != written) {
-      digest.read(bytes, from, written);
-      spellings.add(others, Household.of(digest.text(), 0, write(stored)));
-    } else if (written != HEX) {
-      spellings.add(others, Household.of(id));
-    } else {
-      spellings.add(others, Household.of(OtherSpellings.inCase(hexCase, id)));
+  }
+
+  private final class Digest implements OtherSpellings.Id {
+    private final String id;
+
+    Digest(String id) {
+      this.id = id;
+    }
+
+    @Override
+    public Household stored() {
+      String text = DigestText.converted(id, stored);
+      boolean putsInCase = stored == HEX && (foldsHex || written != HEX);
+      return Household.of(putsInCase ? OtherSpellings.inCase(hexCase, text) : text);
+    }
+
+    @Override
+    public Stream<String> spellings() {
+      return Stream.concat(Stream.of(id), DigestText.everyFormOf(id))
+          .flatMap(
+              text ->
+                  !IdRules.isHexDigest(text)
+                      ? Stream.of(text)
+                      : foldsHex || written != HEX
+                          ? OtherSpellings.everyCaseOf(text)
+                          : Stream.of(id));
     }
   }
 

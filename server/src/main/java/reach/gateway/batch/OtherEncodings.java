@@ -29,11 +29,11 @@ import reach.manifest.LoadDigests;
 import reach.sketch.Household;
 
 /// Where the form of a length is unknown, and so nothing is converted, refuses a batch that adds a
-/// digest in Base64 which the cluster has in hexadecimal, or the reverse. The two forms may well be
-/// unrelated feeds, as UID2 beside hashed addresses is, so only a household that is found in both
-/// counts. It looks for a batch's first digests, and for the *marked* ones, in which six given bits
-/// are zero. Two sources in different orders share few of their first digests, but all of those.
-/// Not thread-safe.
+/// digest in hexadecimal or padded Base64 which the cluster has in another form. Two forms may well
+/// be unrelated feeds, as UID2 beside hashed addresses is, so only a household that is found in
+/// both counts. It looks for a batch's first digests, and for the *marked* ones, in which six given
+/// bits are zero. Two sources in different orders share few of their first digests, but all of
+/// those. Not thread-safe.
 final class OtherEncodings {
   private static final int SAMPLED = 2_000;
 
@@ -95,11 +95,9 @@ final class OtherEncodings {
   /// Those of the batch's digests that the shards have in their other form.
   ///
   /// @param knownAmong asks the shards about some distinct households
-  List<String> storedInOtherForm(
-      DigestSettings settings, Function<List<Household>, Set<Household>> knownAmong) {
-    Stream<String> besideHex =
-        inBase64.stream().limit(SAMPLED).filter(id -> settings.lists(lengthOf(id)));
-    return withTwins(Stream.concat(rivalled.stream(), besideHex).toList(), knownAmong);
+  List<String> storedInOtherForm(Function<List<Household>, Set<Household>> knownAmong) {
+    return withTwins(
+        Stream.concat(rivalled.stream(), inBase64.stream().limit(SAMPLED)).toList(), knownAmong);
   }
 
   /// Those of some digests whose other form is known, in order.
@@ -124,11 +122,9 @@ final class OtherEncodings {
         Stream.concat(inHex.stream(), inBase64.stream()));
   }
 
-  /// Whether the cluster has had any digest in this one's other form.
+  /// Whether the cluster may have had a digest in another form than this one's.
   static boolean mayHaveTwin(String id, DigestSettings settings) {
-    return IdRules.isHexDigest(id)
-        ? mayMeetBase64(id.length(), settings)
-        : settings.lists(lengthOf(id));
+    return !IdRules.isHexDigest(id) || mayMeetBase64(id.length(), settings);
   }
 
   /// Compares the batch with itself, and with those that the shards do not have yet.
@@ -162,13 +158,14 @@ final class OtherEncodings {
     }
   }
 
-  /// The spellings of a sampled digest in its other encoding.
+  /// The spellings of a sampled digest in its other forms.
   private static List<Household> twinsOf(String id) {
-    if (!IdRules.isHexDigest(id)) {
-      return OtherSpellings.everyCaseOf(HexFormat.of().formatHex(decoded(id)));
-    }
-    return Stream.of(DigestForm.BASE64, DigestForm.BASE64URL)
-        .map(form -> Household.of(DigestText.converted(id, form)))
+    boolean isHex = IdRules.isHexDigest(id);
+    return DigestText.everyFormOf(id)
+        .filter(text -> !text.equals(id) && !(isHex && IdRules.isHexDigest(text)))
+        .flatMap(
+            text -> IdRules.isHexDigest(text) ? OtherSpellings.everyCaseOf(text) : Stream.of(text))
+        .map(Household::of)
         .toList();
   }
 

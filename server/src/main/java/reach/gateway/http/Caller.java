@@ -85,6 +85,11 @@ public record Caller(
     return request.sentWith(bearer, subject);
   }
 
+  /// A request of this token's that takes no key, and that no fence concerns.
+  public ChangeRequest unkeyed() {
+    return sending(new ChangeRequest(null, null, List.of(), null, null));
+  }
+
   /// Refuses a token that this one is about to make, if that would outlive it.
   public void requireToOutlast(Token wanted) {
     if (wanted.endMillis() > endMillis) {

@@ -63,7 +63,7 @@ public record ExpiryRoutes(Backend backend, Sharding sharding, DiskRoom room) {
     JsonBody body = exchange.readJson(DATE);
     body.require("date");
     LocalDate date = BatchOptions.date(body.text("date"), "date must be such as 2027-01-05");
-    backend.dating().expiry().confirm(date, exchange.deadline());
+    backend.dating().expiry().confirm(date, exchange.caller().unkeyed(), exchange.deadline());
     return Reply.ok(Map.of("date", date.toString()));
   }
 

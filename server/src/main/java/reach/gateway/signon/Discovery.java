@@ -5,7 +5,6 @@ import static reach.base.Checks.require;
 
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKMatcher;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.KeyType;
 import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.util.JSONObjectUtils;
@@ -24,8 +23,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
+import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
@@ -91,13 +92,25 @@ public final class Discovery {
     if (keysUrl == null) {
       throw new ParseException("jwks_uri is missing", 0);
     }
-    List<String> keys =
-        JWKSet.parse(get(keysUrl)).filter(FOR_SIGNATURES).toPublicJWKSet().getKeys().stream()
-            .map(JWK::toJSONString)
-            .sorted()
-            .toList();
+    List<Object> listed = JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(get(keysUrl)), "keys");
+    if (listed == null) {
+      throw new ParseException("keys is missing", 0);
+    }
+    List<String> keys = listed.stream().flatMap(Discovery::forSignatures).sorted().toList();
     return new SignOn.Published(
         keys, endpoint(document, "authorization_endpoint"), endpoint(document, "token_endpoint"));
+  }
+
+  /// Nothing for a key that cannot be read, as section 5 of RFC 7517 asks.
+  private static Stream<String> forSignatures(@Nullable Object listed) {
+    try {
+      JWK key = JWK.parse(Json.MAPPER.writeValueAsString(listed));
+      return FOR_SIGNATURES.matches(key)
+          ? Stream.of(key.toPublicJWK().toJSONString())
+          : Stream.empty();
+    } catch (ParseException | RuntimeException _) {
+      return Stream.empty();
+    }
   }
 
   private @Nullable String endpoint(Map<String, Object> document, String field)

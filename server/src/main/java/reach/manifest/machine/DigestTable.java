@@ -21,6 +21,7 @@ import reach.manifest.ChangeRequest.Fate;
 import reach.manifest.ChangeRequest.Stage;
 import reach.manifest.Command;
 import reach.manifest.DigestUse;
+import reach.manifest.FormUse;
 import reach.manifest.History;
 import reach.manifest.LoadDigests;
 import reach.manifest.ManifestReader.ActiveSpec;
@@ -99,13 +100,17 @@ final class DigestTable {
 
   /// For a cluster that reaches level 9 with all its Base64 noted, and to which batches may be on
   /// their way. Base64 does not show in which case to write a length that is stored in both.
-  void convertFromNowOn() {
+  ///
+  /// @param onlyListed whether to leave out the lengths that have had no hexadecimal digest. Base64
+  ///   with no padding was never noted, so that may be what they have.
+  void convertFromNowOn(boolean onlyListed) {
     boolean hasBase64 =
         settings.lists(BASE64)
             || settings.lookAlikes().contains(BASE64)
             || staged.values().stream().anyMatch(DigestUse::addsBase64);
     if (settings.forms().isEmpty() && !hasBase64) {
       DigestText.LENGTHS.stream()
+          .filter(length -> !onlyListed || settings.lists(length))
           .filter(length -> DigestUse.foldedBy(settings.caseOf(length)) != 0)
           .forEach(length -> changeForm(settings.formOf(length), DigestForm.HEX, false));
     }
@@ -179,6 +184,16 @@ final class DigestTable {
     }
     DigestUse use = useOf(request);
     return use == null ? Verdict.NEW : use.judge(settings);
+  }
+
+  /// From format level 10 a batch must have been read under the very forms that are in force. Its
+  /// adds may be the same under older ones, but not what it removes, or looks up among erasures.
+  Verdict judgeForms(ChangeRequest request) {
+    DigestUse use = request.digestUse();
+    List<FormUse> forms = use == null ? null : use.forms();
+    return forms == null || forms.stream().allMatch(each -> each.isCurrentUnder(settings))
+        ? Verdict.NEW
+        : Verdict.refuse(Reason.STALE, DigestUse.JUST_SET);
   }
 
   /// Records a request that was judged new.

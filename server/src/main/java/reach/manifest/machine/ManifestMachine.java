@@ -428,6 +428,7 @@ public final class ManifestMachine implements StateMachine {
           case Command.RevokeToken _, Command.SetDraining _, Command.SetDigestCase _ -> 1;
           case Command.SetDigestForm _, Command.SetSignOn _ -> 1;
           case Command.BeginRegrouping _, Command.CancelRegrouping _ -> 1;
+          case Command.SetDate _, Command.ForgetBackupPlace _ -> since(V0_10) ? 1 : 0;
           default -> 0;
         };
     require(number > 0 && number < 1 << 30 && asked.effect() == null, "this is no setting");
@@ -457,16 +458,22 @@ public final class ManifestMachine implements StateMachine {
 
   private Result applySetting(Envelope envelope, ChangeHistory.Sender sender) {
     List<Object> before = settings();
+    BackupPlaces places = backupPlaces;
     Result result = applyAlone(envelope);
     if (!settings().equals(before)) {
-      record(sender, Summaries.ofSetting(envelope.command()));
+      record(sender, Summaries.ofSetting(envelope.command(), places));
     }
     return result;
   }
 
   /// Differs once any setting has changed.
   private List<Object> settings() {
-    return List.of(layout.view().version(), log.snapshot(), requests.digests().settings());
+    return List.of(
+        layout.view().version(),
+        log.snapshot(),
+        requests.digests().settings(),
+        expiry.today(),
+        backupPlaces);
   }
 
   /// Applies the command, and leaves aside the request that it may serve.
@@ -590,7 +597,7 @@ public final class ManifestMachine implements StateMachine {
       case Command.RaiseLevel(int level) -> {
         raiseLevel(level);
         if (canConvertDigests()) {
-          requests.digests().convertFromNowOn();
+          requests.digests().convertFromNowOn(/* onlyListed= */ since(V0_10) && !isEmpty());
         }
       }
       case Command.Truncate(long decidedOn, long through) -> {
@@ -864,6 +871,9 @@ public final class ManifestMachine implements StateMachine {
       if (verdicts.get(i).equals(Verdict.NEW)) {
         verdicts.set(i, judgeBearer(asked.get(i)));
       }
+      if (verdicts.get(i).equals(Verdict.NEW) && since(V0_10)) {
+        verdicts.set(i, requests.digests().judgeForms(asked.get(i)));
+      }
     }
     if (earlier.isPresent() || misplaced || !verdicts.stream().allMatch(Verdict.NEW::equals)) {
       log.reject(block, attempt);
@@ -1119,7 +1129,9 @@ public final class ManifestMachine implements StateMachine {
   }
 
   public synchronized List<String> erasureWarnings() {
-    return backupPlaces.warnings(layout.view().restore() != null || !backedUp.isEmpty());
+    return backupPlaces.warnings(
+        layout.view().restore() != null || !backedUp.isEmpty(),
+        place -> place.isOpen(layout.view(), changes.wallMillis()));
   }
 
   public synchronized Layout layout() {

@@ -6,6 +6,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reach.api.ExpiryRule;
 import reach.base.Words;
+import reach.change.Days;
+import reach.manifest.BackupPlaces;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeSummary;
 import reach.manifest.Command;
@@ -51,7 +53,8 @@ final class Summaries {
         });
   }
 
-  static ChangeSummary ofSetting(Command command) {
+  /// @param places as they were before it
+  static ChangeSummary ofSetting(Command command, BackupPlaces places) {
     return switch (command) {
       case Command.AddToken add ->
           new ChangeSummary(
@@ -78,6 +81,15 @@ final class Summaries {
           new ChangeSummary(SETTINGS, "case of digests of length " + set.setting().length());
       case Command.SetDigestForm set ->
           new ChangeSummary(SETTINGS, "form of digests of length " + set.length());
+      case Command.SetDate date ->
+          new ChangeSummary(SETTINGS, "confirmed the date " + Days.dateOf(date.to()));
+      case Command.ForgetBackupPlace(long run) ->
+          new ChangeSummary(
+              SETTINGS,
+              places.places().stream()
+                  .filter(place -> place.run() == run)
+                  .map(BackupPlaces.Place::name)
+                  .collect(Collectors.joining(", ", "forgot the backups' place ", "")));
       default -> new ChangeSummary(SETTINGS, null);
     };
   }
