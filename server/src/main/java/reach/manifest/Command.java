@@ -173,9 +173,21 @@ public sealed interface Command {
   ///
   /// @param bearer the [Token#sha256] of the only token whose changes count; absent for all
   /// @param before the number of an entry
+  /// @param owed tags of entries of batches that no page has listed, and that may have moved above
+  ///   that one since. Absent below format level 10.
   record ReadHistory(
-      @Nullable String bearer, long sinceMillis, String prefix, long before, int limit)
-      implements Query {}
+      @Nullable String bearer,
+      long sinceMillis,
+      String prefix,
+      long before,
+      int limit,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Long> owed)
+      implements Query {
+    public ReadHistory(
+        @Nullable String bearer, long sinceMillis, String prefix, long before, int limit) {
+      this(bearer, sinceMillis, prefix, before, limit, null);
+    }
+  }
 
   /// The outcome's number is the newest snapshot at that time. It is refused unless that can still
   /// be pinned.

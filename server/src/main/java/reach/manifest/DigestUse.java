@@ -22,7 +22,8 @@ import reach.base.Reason;
 /// the settings at the commit would have given the same fingerprints. The names are a stored
 /// format.
 ///
-/// @param kept the cases of those that were hashed as written, apart from a verbatim batch's
+/// @param kept the cases of those that were hashed as written. Of a verbatim batch it has only the
+///   adds, under a case that an operator can choose.
 /// @param folded the cases into which the others were put
 /// @param added the lengths of those that are added
 /// @param checked the lengths whose other spellings were looked for among the erased households, if

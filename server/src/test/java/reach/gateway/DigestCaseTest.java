@@ -562,6 +562,37 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
+  void aVerbatimAddIsLookedUpAmongErasuresToo() {
+    apply(new Envelope(0, new Command.Found("first")));
+    json(set(36, "as_written"), 200);
+    eraseAsWritten(upper(DEVICE));
+    json(server.post("/v1/digests", "{\"length\": 36, \"case\": \"lower\", \"force\": true}"), 200);
+    json(add(VERBATIM, DEVICE), 200);
+    assertThat(server.erased()).contains(Household.of(DEVICE));
+  }
+
+  @Test
+  void aVerbatimErasureCoversBothCasesWhereTheyAreOneHousehold() {
+    json(set(36, "upper"), 200);
+    eraseAsWritten(upper(DEVICE));
+    assertThat(server.erased()).contains(Household.of(DEVICE), Household.of(upper(DEVICE)));
+  }
+
+  @Test
+  void aGatewayThatHasMissedAChangeSavesNoVerbatimAddInTheOldCase() {
+    letTheGatewayKeepItsSettings();
+    json(set(64, "lower"), 200);
+    json(add(VERBATIM, DIGEST), 200);
+    String load = load("h");
+    json(add(VERBATIM + "&load=" + load, DIGEST), 200);
+    json(force("upper"), 200);
+
+    problem(add(VERBATIM, DIGEST), 503);
+    assertThat(problem(add(VERBATIM, DIGEST), 400)).contains("count twice");
+    assertThat(problem(commit(load), 409)).contains("load again");
+  }
+
+  @Test
   void anErasureDoesNotReachASpellingThatIsKeptApartAgain() {
     refoldAfterErasing("C".repeat(64));
     json(add("", DIGEST), 200);

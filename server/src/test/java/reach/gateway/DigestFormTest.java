@@ -150,12 +150,42 @@ class DigestFormTest extends WithStores {
     problem(set("'length': 32, 'case': 'upper'"), 409);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"'length': 44, 'case': 'lower'", "'length': 64, 'form': 'as_written'"})
-  void anOperatorMayAllowBothForms(String setting) throws IOException {
+  @Test
+  void theCaseOfTheLengthOfBase64ChangesNoForm() throws IOException {
     found();
     add(HEX);
-    json(set(setting), 200);
+    json(set("'length': 44, 'case': 'lower'"), 200);
+    server.switchGateway();
+    add(BASE64);
+    assertHolds("s", HEX);
+  }
+
+  @Test
+  void aFormThatAnEmptyClusterOnceHadLeavesNoTrace() throws IOException {
+    found();
+    json(setForm("as_written", false), 200);
+    json(setForm("hex", false), 200);
+    SPELLINGS.forEach(this::add);
+    assertHolds("s", HEX);
+  }
+
+  @Test
+  void idsOfDecimalDigitsPutTheirFormInUse() throws IOException {
+    found();
+    String digits = "7".repeat(64);
+    add(digits);
+    problem(setForm("base64", false), 409);
+    json(setForm("base64", true), 200);
+    server.switchGateway();
+    remove(digits);
+    assertHolds("s");
+  }
+
+  @Test
+  void anOperatorMayAllowBothForms() throws IOException {
+    found();
+    add(HEX);
+    json(setForm("as_written", false), 200);
     server.switchGateway();
     add(BASE64);
     assertHolds("s", HEX, BASE64);

@@ -55,13 +55,18 @@ class ErasuresTest extends WithGateway {
   }
 
   @Test
-  void aVerbatimErasureAlsoCoversTheCaseToWhichTheClusterFolds() {
+  void aVerbatimErasureCoversBothCasesOfALengthThatTheClusterFolds() {
     json(server.post("/v1/digests", "{\"length\": 64, \"case\": \"upper\"}"), 200);
     json(post("?verbatim_ids=true", "C".repeat(32), "d".repeat(64), "e".repeat(40)), 200);
     assertThat(erased())
         .containsExactlyInAnyOrderElementsOf(
             Stream.of(
-                    "C".repeat(32), "c".repeat(32), "d".repeat(64), "D".repeat(64), "e".repeat(40))
+                    "C".repeat(32),
+                    "c".repeat(32),
+                    "d".repeat(64),
+                    "D".repeat(64),
+                    "e".repeat(40),
+                    "E".repeat(40))
                 .flatMap(DigestText::everyFormOf)
                 .distinct()
                 .map(id -> Household.of(id).position())

@@ -7,6 +7,7 @@ import static reach.gateway.TestGateway.problem;
 
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import reach.api.HistoryPage;
@@ -15,6 +16,7 @@ import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.runtime.Versioned;
 import reach.wire.FormatLevel;
+import tools.jackson.databind.JsonNode;
 
 class HistoryTest extends WithStores {
   private static final Instant NOON = Instant.parse("2026-03-01T12:00:00Z");
@@ -145,6 +147,27 @@ class HistoryTest extends WithStores {
     assertThat(history("?prefix=a/", TestGateway.TOKEN))
         .extracting("before")
         .containsExactly(full, empty);
+  }
+
+  @Test
+  void pagesListBatchesOnceThoughTheyGrowBetweenAnyTwo() {
+    beginAtTheNewestLevel();
+    add("a/1,x\n");
+    for (int grownAfter = 0; grownAfter < 5; grownAfter++) {
+      for (int days = 1; days <= 3; days++) {
+        change("/v1/expiry", "{'prefix': 'b/', 'days': %d}".formatted(days));
+      }
+      var actions = new ArrayList<String>();
+      for (String after = ""; after != null; ) {
+        JsonNode page = json(server.get("/v1/history?limit=1" + after), 200);
+        if (actions.size() == grownAfter) {
+          add("a/1,y\n");
+        }
+        actions.addAll(page.findValuesAsString("action"));
+        after = page.has("next") ? "&after=" + page.get("next").asString() : null;
+      }
+      assertThat(actions).containsOnlyOnce("batches").hasSameSizeAs(history("", TestGateway.TOKEN));
+    }
   }
 
   @Test

@@ -5,9 +5,11 @@ import static reach.base.Checks.require;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import reach.api.HistoryPage;
 import reach.api.HistoryRequest;
 import reach.api.When;
@@ -39,15 +41,21 @@ public record HistoryRoutes(ManifestClient manifest) {
         "prefix must be at most " + Limits.ID_BYTES + " bytes");
     String after = given.get("after");
     require(
-        after == null || after.matches("[0-9]{1,18}"), "after must be the next of an earlier page");
+        after == null || after.matches("[0-9]{1,18}(-[0-9]{1,10}){0,300}"),
+        "after must be the next of an earlier page");
+    List<Long> cursor =
+        after == null
+            ? List.of(Long.MAX_VALUE)
+            : Stream.of(after.split("-")).map(Long::valueOf).toList();
     String since = given.get("since");
     var read =
         new Command.ReadHistory(
             exchange.caller().isOperator() ? null : exchange.caller().bearer(),
             since == null ? Long.MIN_VALUE : Times.parse("since", since).toEpochMilli(),
             prefix,
-            after == null ? Long.MAX_VALUE : Long.parseLong(after),
-            QueryParameters.limit(given, HistoryRequest.USUAL_LIMIT, HistoryRequest.LARGEST_LIMIT));
+            cursor.getFirst(),
+            QueryParameters.limit(given, HistoryRequest.USUAL_LIMIT, HistoryRequest.LARGEST_LIMIT),
+            cursor.subList(1, cursor.size()));
     HistoryPage page =
         exchange.solve(When.NOW, deadline -> Objects.requireNonNull(ask(read, deadline).history()));
     return Reply.ok(page);

@@ -117,6 +117,9 @@ public final class DigestFolder {
     }
     if (!removes && form != DigestForm.HEX) {
       noteBase64(converter, bytes, from, characters);
+    } else if (!removes && isDecimal(bytes, from, characters)) {
+      // It has no case, and must not pass for a hash, but a change of form would convert it.
+      lookAlikes |= 1L << DigestCases.shiftOf(length);
     }
     if (!removes) {
       converter.noteSpellings(bytes, from, characters, spellings);
@@ -125,6 +128,15 @@ public final class DigestFolder {
       }
     }
     return converter.isIdle(removes) ? null : converter;
+  }
+
+  private static boolean isDecimal(byte[] hex, int from, int length) {
+    for (int at = from; at < from + length; at++) {
+      if (hex[at] > '9') {
+        return false;
+      }
+    }
+    return true;
   }
 
   private FormConverter converterFor(int length, DigestForm form) {
@@ -188,6 +200,10 @@ public final class DigestFolder {
     if (targets[kind] == 0) {
       targets[kind] = (byte) (1 + choose(DigestCases.rounded(length), written));
     }
+    if (verbatim && !removes && (unfolded >>> shift & written) != written) {
+      unfolded |= (long) written << shift;
+      noteVerbatim(DigestCases.rounded(length), written);
+    }
     if (!removes && (checked >>> shift & 1) != 0) {
       spellings.add(bytes, from, length, targets[kind] > 1 ? targets[kind] - 1 : written);
     }
@@ -197,9 +213,6 @@ public final class DigestFolder {
         && (isRivalled || encodings.wantsHex(bytes, from))
         && showsItsLength(bytes, from, length)) {
       encodings.addHex(bytes, from, length, isRivalled);
-    }
-    if (verbatim && !removes) {
-      unfolded |= (long) written << shift;
     }
     if (targets[kind] > 1) {
       IdRules.putInCase(targets[kind] - 1, bytes, from, length);
@@ -287,6 +300,22 @@ public final class DigestFolder {
       }
     }
     return verbatim ? 0 : noteCase(length, written);
+  }
+
+  /// An add that needs no folding is judged and looked up as in any other batch. The catalog cannot
+  /// judge one under an earlier release's setting, so that is read anew.
+  private void noteVerbatim(int length, int written) {
+    if (!isKeptUnderAChosenCase(length, written)) {
+      refresh();
+    }
+    if (isKeptUnderAChosenCase(length, written)) {
+      var _ = noteCase(length, written);
+    }
+  }
+
+  private boolean isKeptUnderAChosenCase(int length, int written) {
+    DigestCase setting = settings.caseOf(length);
+    return setting == DigestCase.AS_WRITTEN || DigestUse.foldedBy(setting) == written;
   }
 
   /// As [#choose], for a batch that is folded.

@@ -56,7 +56,10 @@ public final class FormConverter {
             .distinct()
             .toArray(DigestForm[]::new);
     digest = new DigestText(setting.length());
-    checksErasures = (refolded && setting.form().converts()) || setting.erasedAsWritten() != null;
+    boolean isKeptApart = written == HEX && !foldsHex;
+    checksErasures =
+        (refolded && setting.form().converts() && !isKeptApart)
+            || setting.erasedAsWritten() != null;
   }
 
   FormUse use() {

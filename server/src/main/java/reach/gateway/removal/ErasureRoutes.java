@@ -36,6 +36,7 @@ import reach.manifest.BackupPlaces;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeSummary;
 import reach.manifest.Command;
+import reach.manifest.DigestUse;
 import reach.manifest.Outcome;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
@@ -150,10 +151,7 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
                 .formatted(at, artifact.describe("household", ids.get(at))));
       }
     }
-    return ids.stream()
-        .distinct()
-        .map(id -> inEveryForm(id, Stream.of(IdRules.foldDigest(id), IdRules.raiseDigest(id))))
-        .toList();
+    return ids.stream().distinct().map(id -> inEveryForm(id, bothCasesOf(id))).toList();
   }
 
   /// @param otherCases of the ID as it is written. Base64 does not say in which case a digest is.
@@ -172,20 +170,21 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
         .toList();
   }
 
-  /// The same for IDs whose case is meant as written. A batch may still have brought one in folded.
+  /// The same for IDs whose case is meant as written. Where the cluster folds it, both cases are
+  /// one household, and a backup or an older segment may have the other.
   private static List<List<Household>> verbatim(List<String> ids, DigestSettings settings) {
     return ids.stream()
         .distinct()
-        .map(id -> inEveryForm(id, Stream.of(folded(id, settings))))
+        .map(id -> inEveryForm(id, isFolded(id, settings) ? bothCasesOf(id) : Stream.empty()))
         .toList();
   }
 
-  private static String folded(String id, DigestSettings settings) {
-    return switch (settings.caseOf(DigestCases.rounded(id.length()))) {
-      case LOWER -> IdRules.foldDigest(id);
-      case UPPER -> IdRules.raiseDigest(id);
-      case AS_WRITTEN, ONLY_LOWER, ONLY_UPPER, UNKNOWN -> id;
-    };
+  private static boolean isFolded(String id, DigestSettings settings) {
+    return DigestUse.foldedBy(settings.caseOf(DigestCases.rounded(id.length()))) != 0;
+  }
+
+  private static Stream<String> bothCasesOf(String id) {
+    return Stream.of(IdRules.foldDigest(id), IdRules.raiseDigest(id));
   }
 
   public Reply status(Exchange exchange) {

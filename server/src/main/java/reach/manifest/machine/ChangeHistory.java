@@ -2,6 +2,7 @@ package reach.manifest.machine;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.time.Instant;
@@ -9,9 +10,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.HistoryPage;
 import reach.manifest.Activity;
@@ -40,6 +44,9 @@ final class ChangeHistory {
 
   /// So that a token whose every batch has a client of its own does not push out the history.
   static final int MOST_COMMANDS_IN_A_MINUTE = 16;
+
+  /// As many tags as a URL has room for.
+  private static final int MOST_OWED = 300;
 
   private static final long MINUTE_MILLIS = 60_000;
   private static final Set<String> WRITES =
@@ -79,6 +86,8 @@ final class ChangeHistory {
   /// @param before the newest snapshot until its commit
   /// @param client its fence's sender, which tells one command or program from the next
   record Origin(long before, @Nullable Long client) {}
+
+  private record Numbered(long number, Entry entry) {}
 
   private record Client(long sender, long number) {}
 
@@ -154,6 +163,12 @@ final class ChangeHistory {
       var sum = new ChangeSummary(ChangeSummary.BATCHES, prefixes, null, pairs, null);
       return new Entry(
           wallMillis, sender, earlier.before, snapshot, earlier.batches + batches, sum);
+    }
+
+    /// Stays the same as an entry of batches grows.
+    long tag() {
+      return Hashing.xxh3_64().hashLongLongToLong(sender.id, requireNonNull(before))
+          >>> Integer.SIZE;
     }
 
     boolean mayTouch(String prefix) {
@@ -296,24 +311,59 @@ final class ChangeHistory {
     writers.remove(name);
   }
 
+  /// An entry of batches moves to the top as it grows, and so could pass a reader's place. Hence a
+  /// page's `next` is that place and then the [tags][Entry#tag] of those that may yet do so.
   HistoryPage page(Command.ReadHistory asked) {
-    Long only = asked.bearer() == null ? null : Sender.idOf(asked.bearer());
-    var found = new ArrayList<HistoryPage.Entry>();
-    long last = 0;
-    for (var each : entries.headMap(asked.before(), false).descendingMap().entrySet()) {
-      if (!Entry.isFrom(each.getValue(), asked.sinceMillis(), only)) {
-        continue;
-      }
-      Entry entry = Entry.of(each.getValue());
-      if (entry.mayTouch(asked.prefix())) {
-        if (found.size() >= asked.limit()) {
-          return new HistoryPage(found, Long.toString(last));
-        }
-        found.add(entry.published());
-        last = each.getKey();
-      }
+    var owed = new TreeSet<>(requireNonNullElse(asked.owed(), List.<Long>of()));
+    NavigableMap<Long, byte[]> above =
+        entries.tailMap(owed.isEmpty() ? Long.MAX_VALUE : asked.before(), true);
+    List<Numbered> movedSince =
+        matching(above, asked)
+            .filter(
+                each ->
+                    each.entry.batches > 0
+                        && each.entry.before != null
+                        && owed.contains(each.entry.tag()))
+            .toList();
+    List<Numbered> found =
+        Stream.concat(movedSince.stream(), matching(entries.headMap(asked.before(), false), asked))
+            .limit(asked.limit() + 1L)
+            .toList();
+    List<Numbered> shown = found.subList(0, Math.min(found.size(), asked.limit()));
+    List<HistoryPage.Entry> page = shown.stream().map(each -> each.entry.published()).toList();
+    if (shown.size() == found.size()) {
+      return new HistoryPage(page, null);
     }
-    return new HistoryPage(found, null);
+    long place = Math.min(asked.before(), shown.getLast().number);
+    Stream<Long> tags =
+        Stream.concat(movedSince.stream().skip(shown.size()), matching(growingBelow(place), asked))
+            .map(each -> each.entry.tag())
+            .limit(MOST_OWED);
+    return new HistoryPage(
+        page, Stream.concat(Stream.of(place), tags).map(String::valueOf).collect(joining("-")));
+  }
+
+  /// The newest first.
+  private static Stream<Numbered> matching(
+      NavigableMap<Long, byte[]> some, Command.ReadHistory asked) {
+    Long only = asked.bearer() == null ? null : Sender.idOf(asked.bearer());
+    return some.descendingMap().entrySet().stream()
+        .filter(each -> Entry.isFrom(each.getValue(), asked.sinceMillis(), only))
+        .map(each -> new Numbered(each.getKey(), Entry.of(each.getValue())))
+        .filter(each -> each.entry.mayTouch(asked.prefix()));
+  }
+
+  /// This minute's entries of batches that have a tag.
+  private NavigableMap<Long, byte[]> growingBelow(long place) {
+    var growing = new TreeMap<Long, byte[]>();
+    Stream.concat(commands.values().stream(), writers.values().stream().map(Writer::batchEntry))
+        .filter(number -> number < place && entries.containsKey(number))
+        .forEach(number -> growing.put(number, requireNonNull(entries.get(number))));
+    long minute = wallMillis / MINUTE_MILLIS * MINUTE_MILLIS;
+    growing
+        .values()
+        .removeIf(bytes -> !Entry.isFrom(bytes, minute, null) || Entry.of(bytes).before == null);
+    return growing;
   }
 
   Activity activity() {

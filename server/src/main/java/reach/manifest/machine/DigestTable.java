@@ -55,7 +55,9 @@ final class DigestTable {
   /// See [reach.manifest.Command.SetDigestCase].
   ///
   /// @param erased whether households may have been erased under the present case
-  void set(int length, DigestCase chosen, @Nullable DigestCase replacing, boolean erased) {
+  /// @param level the cluster's
+  void set(
+      int length, DigestCase chosen, @Nullable DigestCase replacing, boolean erased, int level) {
     require(
         length >= DigestCases.SHORTEST && length == DigestCases.rounded(length),
         "length must be a multiple of 4 from %d to %d"
@@ -73,11 +75,11 @@ final class DigestTable {
     if (erased && DigestUse.foldsAnew(current, chosen)) {
       settings = settings.asRefolded();
     }
-    if (length == BASE64) {
-      // That allows both forms, unless digests have been converted already.
+    if (length == BASE64 && level < FormatLevel.FOURTH) {
+      // That allowed both forms, unless digests had been converted already.
       settings.forms().stream()
           .filter(each -> keepsFingerprints(each, DigestForm.AS_WRITTEN))
-          .forEach(each -> changeForm(each, DigestForm.AS_WRITTEN, false));
+          .forEach(each -> changeForm(each, DigestForm.AS_WRITTEN, false, false));
     }
   }
 
@@ -112,28 +114,49 @@ final class DigestTable {
       DigestText.LENGTHS.stream()
           .filter(length -> !onlyListed || settings.lists(length))
           .filter(length -> DigestUse.foldedBy(settings.caseOf(length)) != 0)
-          .forEach(length -> changeForm(settings.formOf(length), DigestForm.HEX, false));
+          .forEach(length -> changeForm(settings.formOf(length), DigestForm.HEX, false, false));
     }
   }
 
   /// @param level the cluster's
   /// @param erased whether households may have been erased
-  void setForm(Command.SetDigestForm set, int level, boolean erased) {
+  /// @param isEmpty whether the cluster has had nothing but settings
+  void setForm(Command.SetDigestForm set, int level, boolean erased, boolean isEmpty) {
     require(DigestText.LENGTHS.contains(set.length()), "a form's length must be 32, 40, 64 or 128");
     require(set.form() != DigestForm.UNKNOWN, "a form cannot be made unknown");
     require(level >= FormatLevel.THIRD, "forms need format level 9");
     FormSetting current = settings.formOf(set.length());
-    if (current.form() != set.replacing() && !keepsFingerprints(current, set.form())) {
+    boolean isRaised = level >= FormatLevel.FOURTH;
+    boolean keepsAll =
+        keepsFingerprints(current, set.form())
+            && !(isRaised && convertsLookAlikes(current, set.form()));
+    if (current.form() != set.replacing() && !keepsAll) {
       throw new Refusal(
           Reason.CONFLICT,
           ("the form of length %d is %s, and the cluster may have digests that would count twice with %s;"
                   + " to go on, add --force or \"force\": true, and then load any segments that are stored in another form again with `reach load --replace`")
               .formatted(set.length(), current.form().label(), set.form().label()));
     }
-    changeForm(current, set.form(), erased);
+    if (isRaised && isEmpty) {
+      settings = settings.with(new FormSetting(set.length(), set.form()));
+    } else {
+      // Release 0.9.0 did not note IDs of decimal digits, so there may be some.
+      changeForm(current, set.form(), erased, isRaised && movesHex(current, set.form()));
+    }
   }
 
-  private void changeForm(FormSetting current, DigestForm next, boolean erased) {
+  /// IDs of decimal digits are hexadecimal too, and are noted among the look-alikes.
+  private boolean convertsLookAlikes(FormSetting current, DigestForm next) {
+    return settings.lookAlikes().contains(current.length()) && movesHex(current, next);
+  }
+
+  /// Whether a change gives hexadecimal IDs other fingerprints.
+  private static boolean movesHex(FormSetting current, DigestForm next) {
+    return current.form() != next && (isBase64(current.form()) || isBase64(next));
+  }
+
+  private void changeForm(
+      FormSetting current, DigestForm next, boolean erased, boolean mayHaveUnnoted) {
     if (current.form() == next) {
       return;
     }
@@ -141,7 +164,8 @@ final class DigestTable {
         current.erasedAsWritten() != null || (erased && current.form() == DigestForm.UNKNOWN);
     DigestForm last = current.form().converts() ? current.form() : DigestForm.AS_WRITTEN;
     // The catalog cannot vouch for what was hashed as written.
-    boolean leavesTraces = !last.converts() || erasedAsWritten || !keepsFingerprints(current, next);
+    boolean leavesTraces =
+        mayHaveUnnoted || !last.converts() || erasedAsWritten || !keepsFingerprints(current, next);
     List<DigestForm> earlier =
         leavesTraces
             ? Stream.concat(current.earlier().stream(), Stream.of(last)).distinct().toList()
@@ -159,7 +183,7 @@ final class DigestTable {
     boolean hasBase64 =
         settings.lookAlikes().contains(BASE64)
             || (form == DigestForm.UNKNOWN && settings.lists(BASE64));
-    boolean keepsHex = !isBase64(form) && !isBase64(next);
+    boolean keepsHex = !movesHex(current, next);
     boolean keepsBase64 = !form.converts() && next != DigestForm.HEX;
     return form == next || ((!hasHex || keepsHex) && (!hasBase64 || keepsBase64));
   }

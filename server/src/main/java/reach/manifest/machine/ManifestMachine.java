@@ -538,9 +538,10 @@ public final class ManifestMachine implements StateMachine {
                   setting.length(),
                   setting.letterCase(),
                   replacing,
-                  since(V0_8) && mayHaveErased());
+                  since(V0_8) && mayHaveErased(),
+                  layout.view().level());
       case Command.SetDigestForm set ->
-          requests.digests().setForm(set, layout.view().level(), mayHaveErased());
+          requests.digests().setForm(set, layout.view().level(), mayHaveErased(), isEmpty());
       case Command.RestoreDigests(long origin, DigestSettings settings) -> {
         var _ = restoreAt(origin);
         requests.digests().adopt(settings);
