@@ -81,6 +81,14 @@ final class Course {
     return allowance.firstSprint(costOfSums);
   }
 
+  double spent() {
+    return spent;
+  }
+
+  boolean hasRoomFor(double cost) {
+    return allowance.hasRoomFor(cost);
+  }
+
   void spend(double cost) {
     spent += cost;
     allowance.spend(cost);

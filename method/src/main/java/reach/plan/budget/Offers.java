@@ -2,7 +2,6 @@ package reach.plan.budget;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntComparator;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -63,7 +62,7 @@ record Offers(
     return new Offers(segments, prices, others, kinds, byName);
   }
 
-  /// Those of them that pass a test, without their kinds.
+  /// Those of them that pass a test. Unknown kinds become 0.
   Offers only(IntPredicate isWanted) {
     int[] places =
         IntStream.range(0, segments.length).filter(at -> isWanted.test(segments[at])).toArray();
@@ -71,25 +70,31 @@ record Offers(
     for (int i = 0; i < places.length; i++) {
       theirs[i] = households[places[i]];
     }
-    int[] some = Arrays.stream(places).map(place -> prices[place]).toArray();
-    return new Offers(segmentsAt(places), some, theirs, new int[0], byName);
+    return new Offers(
+        segmentsAt(places),
+        Arrays.stream(places).map(place -> prices[place]).toArray(),
+        theirs,
+        Arrays.stream(places).map(place -> kinds.length == 0 ? 0 : kinds[place]).toArray(),
+        byName);
   }
 
-  /// These, and those of some others that are not among them, without their kinds.
-  Offers before(Offers others) {
-    var own = new IntOpenHashSet(segments);
-    Offers rest = others.only(segment -> !own.contains(segment));
-    int count = segments.length + rest.segments.length;
+  /// These and some others, whose households are exact and so replace any guess.
+  Offers sizedBy(Offers exact) {
+    var places = new Int2IntOpenHashMap(segments, IntStream.range(0, segments.length).toArray());
+    int count = segments.length + exact.only(each -> !places.containsKey(each)).segments.length;
     var all =
         new Offers(
             Arrays.copyOf(segments, count),
             Arrays.copyOf(prices, count),
             Arrays.copyOf(households, count),
-            new int[0],
+            Arrays.copyOf(kinds, count),
             byName);
-    System.arraycopy(rest.segments, 0, all.segments, segments.length, rest.segments.length);
-    System.arraycopy(rest.prices, 0, all.prices, segments.length, rest.segments.length);
-    System.arraycopy(rest.households, 0, all.households, segments.length, rest.segments.length);
+    for (int i = 0, next = segments.length; i < exact.segments.length; i++) {
+      int place = places.containsKey(exact.segments[i]) ? places.get(exact.segments[i]) : next++;
+      all.segments[place] = exact.segments[i];
+      all.prices[place] = exact.prices[i];
+      all.households[place] = exact.households[i];
+    }
     return all;
   }
 

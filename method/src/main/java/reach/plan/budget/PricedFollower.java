@@ -40,6 +40,14 @@ final class PricedFollower {
   /// Making a run on whole columns costs about this many pairs for each of its picks'.
   private static final int RUN_COST = 4;
 
+  /// A unit of greedy's work costs as much as so many pairs in a sum.
+  private static final double WALK_COST = 2;
+
+  /// A run's pace shows after so many legs. It seldom can be left before this share of its steps.
+  private static final int PACED_LEGS = 3;
+
+  private static final double LEFT_AFTER = 0.5;
+
   /// There is room for this many times [reach.plan.Budgets#hugePool] rivals once they are counted,
   /// and this many before.
   private static final int MOST_RIVALS = 2;
@@ -169,7 +177,9 @@ final class PricedFollower {
   /// The gateway's part in following some runs, which is infinite if it cannot hold their picks.
   private static double costOfRuns(Context context, PricedDraft draft, List<Run> runs) {
     double[] pairs =
-        Run.unlike(runs).stream().mapToDouble(run -> draft.pairsOf(draft.picksOf(run))).toArray();
+        Run.unlike(runs, Run.NEAR).stream()
+            .mapToDouble(run -> draft.pairsOf(draft.picksOf(run)))
+            .toArray();
     double most = Arrays.stream(pairs).reduce(draft.pairsOf(draft.picks()), Math::max);
     return SPRINT_PLANS * most > Sprinter.mostPairs(context, draft)
         ? Double.POSITIVE_INFINITY
@@ -179,6 +189,7 @@ final class PricedFollower {
   private PricedDraft follow() {
     double budget = course.firstSprint(sums.cost(draft.reach(), rivals.segments()));
     for (int legs = 1; renewTrails(); legs++) {
+      double before = course.spent();
       Sprinter.Sprint sprint = sprinter.next(kept, trails, budget);
       if (sprint == null) {
         break;
@@ -188,6 +199,7 @@ final class PricedFollower {
         draftTheRest(sprint);
         break;
       }
+      giveUpTheSlow(course.spent() - before);
       budget *= strides.isEmpty() ? 1 : 2;
     }
     trails.stream()
@@ -198,6 +210,22 @@ final class PricedFollower {
       return draft;
     }
     return fitter.atWorth(leader.list, leader.worth);
+  }
+
+  /// In a crowd of like segments, a leg may make only one step sure. A run is given up as soon as
+  /// its pace shows that it would use up the allowance.
+  private void giveUpTheSlow(double costOfALeg) {
+    for (Trail trail : trails) {
+      int steps = trail.picks().length;
+      int all = draft.search().yardstickAt(trail.worth()).steps().size();
+      double legs = (LEFT_AFTER * all - steps) * trail.legs() / Math.max(1, steps);
+      if (trail.legs() >= PACED_LEGS
+          && !finished.contains(trail.worth())
+          && !course.hasRoomFor(legs * costOfALeg)
+          && !leaves(trail)) {
+        course.giveUp(trail.worth());
+      }
+    }
   }
 
   /// Bisects the worth by what is now known, and says whether any run is still to be followed.
@@ -233,7 +261,7 @@ final class PricedFollower {
     return draft.pairsOf(draft.picks()) > context.budgets.cheapPairs()
         && Stream.concat(finished.stream(), open.stream().map(Trail::worth))
             .map(draft.search()::yardstickAt)
-            .anyMatch(draft.search().yardstickAt(worth)::isLike);
+            .anyMatch(other -> other.isLike(draft.search().yardstickAt(worth), Run.NEAR));
   }
 
   private boolean isBarred(double worth) {
@@ -273,7 +301,7 @@ final class PricedFollower {
             .add(new Stride(trail, steps));
       }
     }
-    course.spend((double) (sprint.greedy().work() - work));
+    course.spend(WALK_COST * (double) (sprint.greedy().work() - work));
     return strides;
   }
 

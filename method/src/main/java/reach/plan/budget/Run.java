@@ -2,6 +2,7 @@ package reach.plan.budget;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /// What one run of greedy bought after the included segments. Its figures are scaled up to all
@@ -28,11 +29,12 @@ record Run(
   /// Slots are still of use to a run that the budget stops with this share of them filled.
   static final double NEARLY_FULL = 0.9;
 
-  /// Two runs are alike if their worths are within this factor, and their common picks have this
-  /// share of the gain.
-  private static final double NEAR = 1.25;
-
+  /// Two runs are alike if their worths are near, and their common picks have this share of the
+  /// gain.
   private static final double COMMON = 0.8;
+
+  /// Worths within this factor seldom differ in more than their ties.
+  static final double NEAR = 1.25;
 
   /// @param cost what it adds to that of the earlier steps
   record Step(int segment, double gain, int price, double cost) {
@@ -58,15 +60,6 @@ record Run(
     return steps.stream().limit(picks).mapToDouble(Step::cost).sum();
   }
 
-  /// The fewest first steps that add so much, or all.
-  int stepsFor(double wanted) {
-    int count = 0;
-    for (double sum = 0; count < steps.size() && sum < wanted; count++) {
-      sum += steps.get(count).gain;
-    }
-    return count;
-  }
-
   double scoreAt(double other) {
     return gain - cost / other;
   }
@@ -75,22 +68,23 @@ record Run(
     return steps.size() >= NEARLY_FULL * slots;
   }
 
-  boolean isNear(Run other) {
-    return worth <= NEAR * other.worth && other.worth <= NEAR * worth;
+  boolean isNear(Run other, double factor) {
+    return worth <= factor * other.worth && other.worth <= factor * worth;
   }
 
-  boolean isLike(Run other) {
+  /// @param factor by which their worths may differ
+  boolean isLike(Run other, double factor) {
     var theirs = new IntOpenHashSet(other.picks());
     double common =
         steps.stream().filter(step -> theirs.contains(step.segment)).mapToDouble(Step::gain).sum();
-    return isNear(other) && common >= COMMON * Math.max(gain, other.gain);
+    return isNear(other, factor) && common >= COMMON * Math.max(gain, other.gain);
   }
 
-  /// Some runs, without those that are like an earlier one.
-  static List<Run> unlike(List<Run> runs) {
+  /// Some runs, the best first, without those that are like a better one.
+  static List<Run> unlike(List<Run> runs, double factor) {
     List<Run> kept = new ArrayList<>();
-    for (Run run : runs) {
-      if (kept.stream().noneMatch(run::isLike)) {
+    for (Run run : runs.stream().sorted(Comparator.comparingDouble(r -> -r.gain)).toList()) {
+      if (kept.stream().noneMatch(other -> run.isLike(other, factor))) {
         kept.add(run);
       }
     }

@@ -22,9 +22,13 @@ record RunLister(
 
   /// Another screen follows one that changed a run's score by this share, unless the run has under
   /// this share of the draft's reach.
-  private static final double CHANGED = 0.02;
+  private static final double CHANGED = 0.01;
 
   private static final double FAR_BEHIND = 0.8;
+
+  /// One run is screened for those like it within this factor. At a worth just over a price, a
+  /// small step changes that price's scores by much.
+  private static final double SAME = 1.05;
 
   PricedDraft from(PricedDraft start) {
     PricedDraft draft = start;
@@ -39,7 +43,9 @@ record RunLister(
       double rate = list.sample.rate();
       Optional<int[]> all = scout.allRivals(bars, list.sample.open(), rate, pairs);
       int[] rivals =
-          all.isPresent() ? all.get() : scout.screenRuns(draft, Run.unlike(runs), bars, pairs);
+          all.isPresent()
+              ? all.get()
+              : scout.screenRuns(draft, Run.unlike(runs, SAME), bars, pairs);
       context.memory.hold(Memory.Use.SCREEN, 0);
       if (list.unlisted(rivals).length == 0) {
         break;
@@ -65,7 +71,8 @@ record RunLister(
         .filter(run -> draft.reachOf(run) >= FAR_BEHIND * draft.reach())
         .anyMatch(
             run ->
-                earlier.stream().noneMatch(old -> old.isNear(run) && isNoBetter(run, old, draft)));
+                earlier.stream()
+                    .noneMatch(old -> old.isNear(run, Run.NEAR) && isNoBetter(run, old, draft)));
   }
 
   /// A run that has found some members of a family may lose reach until it has them all. But one

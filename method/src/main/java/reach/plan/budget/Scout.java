@@ -274,12 +274,12 @@ final class Scout {
             Math.min(list.sample.rate(), pairs / (households * list.cutDegree() + 1)));
     Offers offers = seen.offers().only(rivals::contains);
     if (problem.audience().isEveryone()) {
-      offers = bySize(households).only(rivals::contains).before(offers);
+      offers = offers.sizedBy(bySize(households).only(rivals::contains));
     }
     Shortlist columns = seen.columns().orElseThrow().apply(seen.offers().segments());
     context.memory.grow(Memory.Use.SCREEN, columns.bytes());
     var screen = new RunScreen(context, tariff, fitter.yardstick(), draft, columns, offers);
-    List<int[]> named = runs.stream().flatMap(run -> screen.suspects(run).stream()).toList();
+    List<int[]> named = runs.stream().map(screen::suspects).toList();
     return firstOfEach(named, households, list.sample.rate(), 2 * pairs);
   }
 

@@ -22,6 +22,9 @@ final class Sprinter {
 
   private static final double BYTES_PER_HOUSEHOLD = 28;
 
+  /// A pair that is sent to the gateway and turned into a row costs as much as so many in a sum.
+  private static final double PAIR_COST = 4;
+
   /// The whole columns of the included segments, and of the rivals in some places.
   record Sprint(BitSet places, Shortlist list, PricedGreedy greedy) {}
 
@@ -101,7 +104,7 @@ final class Sprinter {
     Shortlist list =
         new Sampler(context, new int[0], draft.list().sample.open())
             .columns(segments, 1, context.budgets.heldPairs());
-    course.spend(Allowance.costOfColumns((double) list.pairs(), list.size()));
+    course.spend(Allowance.costOfColumns(PAIR_COST * (double) list.pairs(), list.size()));
     return list.sample.isWhole() ? new Sprint(places, list, fitter.greedy(list)) : null;
   }
 }

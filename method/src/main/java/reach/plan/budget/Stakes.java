@@ -27,7 +27,7 @@ final class Stakes {
     WorthSearch search = draft.search();
     contested =
         ((search.leavesMuch() || search.fills(draft.slots())) && hopeOf(search.best()) > far)
-            || Run.unlike(runs).stream()
+            || Run.unlike(runs, Run.NEAR).stream()
                 .anyMatch(run -> run.fills(draft.slots()) && hopeAt(run.worth()) > far);
   }
 

@@ -31,6 +31,7 @@ final class Trail {
   private double left;
 
   private boolean barred;
+  private int legs;
 
   Trail(Problem problem, Billing billing, Rivals rivals, double worth, double money) {
     this.problem = problem;
@@ -53,6 +54,11 @@ final class Trail {
 
   double gain() {
     return sure.stream().mapToDouble(Run.Step::gain).sum();
+  }
+
+  /// How often it has been advanced.
+  int legs() {
+    return legs;
   }
 
   /// Whether the budget has barred the best segment at any step so far.
@@ -108,6 +114,7 @@ final class Trail {
             (steps.isEmpty() || outsider.length == 0 || leads(step, outsider[0]))
                 && steps.add(step);
     Run run = greedy.runWhile(worth, money, picks(), isSure, this::note);
+    legs++;
     sure = run.steps();
     left = money - run.cost();
     barred |= run.barred();
