@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -53,13 +54,21 @@ final class Errand {
   final Deadline deadline;
   final long snapshot;
   private final GroupSet set;
+  private final Predicate<GroupSet> retired;
   private final RequestSplitter request;
 
   /// Of the request, if every group gets the same.
   private final long digest;
 
-  Errand(GroupSet set, byte[] request, Kind kind, Merging merging, Deadline deadline) {
+  Errand(
+      GroupSet set,
+      Predicate<GroupSet> retired,
+      byte[] request,
+      Kind kind,
+      Merging merging,
+      Deadline deadline) {
     this.set = set;
+    this.retired = retired;
     this.request = new RequestSplitter(request, set.sharding());
     this.kind = kind;
     this.merging = merging;
@@ -117,9 +126,13 @@ final class Errand {
     }
   }
 
-  /// Returns once a call has ended or the deadline has passed.
+  /// Returns once a call has ended or the deadline has passed. It refuses if the groups have been
+  /// dropped, since no node will ever answer for them, while another try can ask another set.
   void waitFor(CompletableFuture<?> call) {
     while (!call.isDone() && !deadline.passed()) {
+      if (retired.test(set)) {
+        throw new Refusal(Reason.UNAVAILABLE, "the cluster has been regrouped meanwhile");
+      }
       Refusals.endsWithin(call, deadline.atMost(DEADLINE_POLL).remaining());
     }
   }

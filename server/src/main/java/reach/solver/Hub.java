@@ -54,7 +54,7 @@ public final class Hub {
     require(section.size() > 0 && set.has(section.end() - 1), "no such groups");
     byte[] request = in.readBytes();
     Merging merging = in.hasMore() ? Merging.valueOf(in.readText()) : Merging.NONE;
-    Errand errand = new Errand(set, request, kind, merging, deadline);
+    Errand errand = new Errand(set, routes::isRetired, request, kind, merging, deadline);
 
     List<byte[]> replies = new ArrayList<>();
     Route.Receiver keep = (_, reply) -> replies.add(reply);

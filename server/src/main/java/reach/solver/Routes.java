@@ -67,6 +67,10 @@ public final class Routes {
     return manifest.groupSets(founding);
   }
 
+  boolean isRetired(GroupSet set) {
+    return sets().isRetired(set.first());
+  }
+
   /// The nodes that this one normally calls in a round.
   public List<Address> firstHops() {
     GroupSet set = sets().serving();
@@ -86,13 +90,17 @@ public final class Routes {
 
   /// Rounds to every group.
   Gather gather(long snapshot, Deadline deadline) {
-    return new Gather(sets(), this::toAll, snapshot, deadline);
+    return new Gather(sets(), this::isRetired, this::toAll, snapshot, deadline);
   }
 
   /// The same in one set, which need not serve.
   Gather gather(GroupSet set, long snapshot, Deadline deadline) {
     return new Gather(
-        new GroupSets(List.of(set), null, set.serial(), null), this::toAll, snapshot, deadline);
+        new GroupSets(List.of(set), null, set.serial(), null),
+        this::isRetired,
+        this::toAll,
+        snapshot,
+        deadline);
   }
 
   Scheduler scheduler() {

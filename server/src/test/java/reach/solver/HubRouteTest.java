@@ -40,6 +40,7 @@ class HubRouteTest {
     var errand =
         new Errand(
             GroupSet.founding(new Sharding(2, 2)),
+            _ -> false,
             new Request(1, List.of()).toBytes(),
             Errand.Kind.SUMS,
             Merging.NONE,
