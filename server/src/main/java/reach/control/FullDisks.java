@@ -2,6 +2,7 @@ package reach.control;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import reach.shard.ShardReport;
 
 /// Stops adds while the shard nodes still have their reserve of disk. A replica that runs out
@@ -19,8 +20,14 @@ final class FullDisks {
         .findFirst()
         .map(
             full ->
-                "the disk is nearly full on %s. Abandon open loads, shorten the pin period, or add disk or shard nodes."
-                    .formatted(String.join(", ", full)));
+                "the disk is nearly full on %s. Abandon open loads, shorten the pin period, or add disk or shard nodes.%s"
+                    .formatted(String.join(", ", full), heldPins(observation)));
+  }
+
+  private static String heldPins(Observation observation) {
+    return observation.layout().sets().regrouping() == null
+        ? ""
+        : " No later pin expires until the regrouping ends, or `reach regroup --cancel` ends it.";
   }
 
   /// As in [reach.manifest.Bulletin.Room].
@@ -50,11 +57,16 @@ final class FullDisks {
   /// A group's nearly full holders, if they are most. One full copy of three is a failure like any
   /// other, and stops no add.
   static List<String> stoppingAdds(int group, Observation observation) {
+    return mostHolders(
+        group,
+        observation,
+        node -> observation.shard(node).filter(it -> it.spareBytes() < 0).isPresent());
+  }
+
+  /// A group's holders that pass a test, if they are most.
+  static List<String> mostHolders(int group, Observation observation, Predicate<String> test) {
     List<String> holders = observation.layout().placement(group).holders();
-    List<String> full =
-        holders.stream()
-            .filter(node -> observation.shard(node).filter(it -> it.spareBytes() < 0).isPresent())
-            .toList();
-    return 2 * full.size() <= holders.size() ? List.of() : full;
+    List<String> passing = holders.stream().filter(test).toList();
+    return 2 * passing.size() <= holders.size() ? List.of() : passing;
   }
 }

@@ -86,11 +86,15 @@ final class GroupMoves {
   }
 
   private void repair(int group) {
+    if (observation.isInterrupted(group)) {
+      placeAtFolders(group);
+      return;
+    }
     if (observation.isBeingBuilt(group) && lacksABuilder(group)) {
       chooseBuilder(group);
       return;
     }
-    if (isOrphaned(group) && adopt(group)) {
+    if (observation.isOrphaned(group, gone) && adopt(group)) {
       return;
     }
     Placement placement = layout.placement(group);
@@ -141,7 +145,7 @@ final class GroupMoves {
     return placement.holders().size() == 1
         ? mustLeave(placement.holders().getFirst(), group)
             && layout.sets().serving().groups().noneMatch(old -> observation.copies(old).isEmpty())
-        : isOrphaned(group);
+        : observation.isOrphaned(group, gone);
   }
 
   private void chooseBuilder(int group) {
@@ -205,7 +209,7 @@ final class GroupMoves {
   /// A target that had room only for the copy would count as nearly full once it had that.
   private boolean hasRoomForTables(String target, int group, String from) {
     long tables = observation.shard(from).orElseThrow().households().tableBytes(group);
-    return roomOn(target) >= observation.roomFor(group) + tables;
+    return roomOn(target, group) >= observation.roomFor(group) + tables;
   }
 
   /// Whether a copy is as far as the group's middle one, which in an overload lags too.
@@ -214,17 +218,20 @@ final class GroupMoves {
     return observation.copy(node, group).filter(copy -> copy.applied() >= middle).isPresent();
   }
 
-  /// Whether the log cannot rebuild a group, and no holder is left that could serve it.
-  private boolean isOrphaned(int group) {
-    Predicate<ShardReport> hasNone = shard -> !shard.starting() && shard.claim(group).isEmpty();
-    return !observation.logRebuilds(group)
-        && observation.copies(group).isEmpty()
-        && layout.placement(group).holders().stream()
-            .allMatch(
-                node ->
-                    gone.contains(node)
-                        || observation.isStranded(node, group)
-                        || observation.shard(node).filter(hasNone).isPresent());
+  /// The nodes of an interrupted set may have gone on without this catalog, so its groups are
+  /// placed where their folders are, and nothing is built or copied.
+  private void placeAtFolders(int group) {
+    Placement placement = layout.placement(group);
+    List<String> finders =
+        observation.finders(group, gone).stream()
+            .sorted(Comparator.comparing(node -> !placement.holders().contains(node)))
+            .limit(layout.copies(Role.SHARD))
+            .toList();
+    if (!finders.isEmpty()
+        && (placement.incoming() != null
+            || !Set.copyOf(finders).equals(Set.copyOf(placement.holders())))) {
+      move(group, Placement.settled(finders));
+    }
   }
 
   /// Moves a group to a node that has a folder of it already, as after the catalog has lost a move,
@@ -234,11 +241,8 @@ final class GroupMoves {
     Placement placement = layout.placement(group);
     List<String> holders = placement.holders();
     List<String> finders =
-        layout.members().stream()
-            .map(Member::name)
-            .filter(node -> !holders.contains(node) && !gone.contains(node))
-            .filter(node -> observation.shard(node).filter(s -> s.mayHaveCopy(group)).isPresent())
-            .filter(node -> !observation.isStranded(node, group))
+        observation.finders(group, gone).stream()
+            .filter(node -> !holders.contains(node))
             .sorted(Comparator.comparingInt(node -> loadOf(node, group)))
             .toList();
     String incoming = placement.incoming();
@@ -316,7 +320,7 @@ final class GroupMoves {
       }
     }
     return targets.stream()
-        .filter(node -> !holders.contains(node.name()) && roomOn(node.name()) >= needed)
+        .filter(node -> !holders.contains(node.name()) && roomOn(node.name(), group) >= needed)
         .filter(node -> !narrows(layout, new Placement(holders, node.name(), outgoing)))
         .filter(node -> fits.test(node.name()) && !observation.cannotCopy(node.name(), group))
         .min(
@@ -420,6 +424,7 @@ final class GroupMoves {
   private boolean isSettled(int group) {
     Placement placement = layout.placement(group);
     return placement.incoming() == null
+        && !observation.isInterrupted(group)
         && (!observation.isBeingBuilt(group)
             || placement.holders().size() >= layout.copies(Role.SHARD))
         && placement.holders().stream().allMatch(node -> observation.keepsPace(node, group));
@@ -452,9 +457,13 @@ final class GroupMoves {
     return inHeap.computeIfAbsent(node, _ -> new HashSet<>());
   }
 
-  private long roomOn(String node) {
-    long spare = observation.shard(node).map(ShardReport::spareBytes).orElse(0L);
-    return spare - promisedBytes.getOrDefault(node, 0L);
+  private long roomOn(String node, int group) {
+    Optional<ShardReport> report = observation.shard(node);
+    long headroom =
+        observation.isBeingBuilt(group) ? report.map(RegroupingRoom::headroom).orElse(0L) : 0;
+    return report.map(ShardReport::spareBytes).orElse(0L)
+        - promisedBytes.getOrDefault(node, 0L)
+        - headroom;
   }
 
   /// How many groups of the same set as one a node is to keep.

@@ -4,8 +4,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.log.LogNode;
 import reach.manifest.Block;
@@ -14,6 +17,7 @@ import reach.manifest.GroupSets;
 import reach.manifest.Layout;
 import reach.manifest.Placement;
 import reach.manifest.Progress;
+import reach.manifest.Regrouping;
 import reach.manifest.Restore;
 import reach.manifest.Spools;
 import reach.manifest.machine.ManifestMachine;
@@ -110,6 +114,38 @@ record Observation(
 
   boolean isBeingBuilt(int group) {
     return layout().sets().isBeingBuilt(group);
+  }
+
+  /// See [Regrouping#isInterrupted].
+  Optional<Regrouping> interrupted() {
+    return Optional.ofNullable(layout().sets().regrouping())
+        .filter(regrouping -> regrouping.isInterrupted(progress().horizon()));
+  }
+
+  boolean isInterrupted(int group) {
+    return isBeingBuilt(group) && interrupted().isPresent();
+  }
+
+  /// Whether the log cannot rebuild a group, and no holder is left that could serve it.
+  boolean isOrphaned(int group, Set<String> gone) {
+    Predicate<ShardReport> hasNone = shard -> !shard.starting() && shard.claim(group).isEmpty();
+    return !logRebuilds(group)
+        && copies(group).isEmpty()
+        && layout().placement(group).holders().stream()
+            .allMatch(
+                node ->
+                    gone.contains(node)
+                        || isStranded(node, group)
+                        || shard(node).filter(hasNone).isPresent());
+  }
+
+  /// The nodes, holders or not, with a folder of a group that may be of use.
+  List<String> finders(int group, Set<String> gone) {
+    return layout().members().stream()
+        .map(Member::name)
+        .filter(node -> !gone.contains(node) && !isStranded(node, group))
+        .filter(node -> shard(node).filter(shard -> shard.mayHaveCopy(group)).isPresent())
+        .toList();
   }
 
   long boot(String node) {
@@ -252,11 +288,15 @@ record Observation(
   }
 
   /// The groups whose folders a node may delete: those placed elsewhere that have all their copies
-  /// there, those of retired sets, and unusable ones that are in the way of their replacement.
+  /// there, those of retired sets unless they may be the [LastCopies], and unusable ones that are
+  /// in the way of their replacement.
   List<Integer> deletableGroups(String node) {
-    return shard(node).stream()
-        .flatMap(shard -> shard.folders().stream())
-        .filter(group -> layout().sets().isRetired(group) || mayDelete(node, group))
+    GroupSets sets = layout().sets();
+    List<Integer> folders = shard(node).map(ShardReport::folders).orElse(List.of());
+    boolean retiredGo = folders.stream().anyMatch(sets::isRetired) && LastCopies.areServing(this);
+    return folders.stream()
+        .filter(group -> !isInterrupted(group))
+        .filter(group -> sets.isRetired(group) ? retiredGo : mayDelete(node, group))
         .toList();
   }
 

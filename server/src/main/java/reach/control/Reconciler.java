@@ -129,7 +129,7 @@ final class Reconciler {
             observation, gone, planned.stream().filter(move -> !held.contains(move)).toList());
     List<Move> moves = limited.moves();
     boolean movesServed = moves.stream().anyMatch(move -> !observation.isBeingBuilt(move.group()));
-    Regrouper.Verdict regrouping = regrouper.update(observation, capacity, moves.isEmpty());
+    Regrouper.Verdict regrouping = regrouper.update(observation, gone, capacity, moves.isEmpty());
     Optional<String> unservable = new Servability(observation, unservable().isEmpty()).obstacle();
     ClusterStatus status =
         Statuses.of(host.config(), observation, movesServed, unservable)

@@ -1,26 +1,23 @@
 package reach.control;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import reach.api.RegroupingStatus;
 import reach.base.Deadline;
 import reach.cluster.GroupSet;
-import reach.cluster.Member;
 import reach.cluster.Role;
-import reach.log.LogNode;
 import reach.manifest.Command;
 import reach.manifest.GroupSets;
 import reach.manifest.Layout;
 import reach.manifest.Placement;
 import reach.manifest.Regrouping;
 import reach.runtime.Host;
-import reach.shard.ShardReport;
+import reach.wire.FormatLevel;
 
 /// Takes a regrouping from step to step; see [GroupSets]. [GroupMoves] places the new groups. All
 /// that this remembers can be found again, so any leader can go on.
@@ -30,9 +27,6 @@ final class Regrouper {
 
   /// Gateways repeat their rounds at a whole new set for at least this long before it serves.
   private static final Duration WARM_UP = Duration.ofSeconds(5);
-
-  /// A build keeps the whole log. It is given up while the log nodes have this part of that left.
-  private static final int LOG_HEADROOM_DIVISOR = 4;
 
   /// @param next the step that is due, if any
   record Verdict(@Nullable RegroupingStatus status, @Nullable Command next) {}
@@ -48,8 +42,9 @@ final class Regrouper {
     this.host = host;
   }
 
+  /// @param gone as for [GroupMoves#plan]
   /// @param settled whether this round moves no group
-  Verdict update(Observation observation, Capacity capacity, boolean settled) {
+  Verdict update(Observation observation, Set<String> gone, Capacity capacity, boolean settled) {
     GroupSets sets = observation.layout().sets();
     Regrouping regrouping = sets.regrouping();
     Verdict verdict;
@@ -57,10 +52,16 @@ final class Regrouper {
       verdict = new Verdict(sets.failure() == null ? null : failed(sets.failure()), null);
     } else if (regrouping.base() == null) {
       verdict = begin(regrouping.target(), observation, capacity);
+    } else if (observation.interrupted().isPresent()) {
+      verdict = interrupted(regrouping.target(), observation);
     } else {
       verdict = build(regrouping, regrouping.base().snapshot(), observation, settled);
     }
-    Optional<Command> other = giveUp(observation, capacity).or(() -> drop(observation));
+    Optional<Command> other =
+        LastCopies.takeOver(observation, gone)
+            .filter(_ -> observation.layout().view().level() >= FormatLevel.FOURTH)
+            .or(() -> giveUp(observation, capacity))
+            .or(() -> drop(observation));
     return new Verdict(verdict.status, other.orElse(verdict.next));
   }
 
@@ -70,7 +71,8 @@ final class Regrouper {
         RegroupingStatus.FAILED,
         0,
         0,
-        "The last regrouping failed, because %s.".formatted(cause),
+        "The last regrouping failed, because %s. Once that is mended, run `reach regroup` again."
+            .formatted(cause),
         null);
   }
 
@@ -84,9 +86,9 @@ final class Regrouper {
       awaited = "the loads that were open at its start to be committed or abandoned: " + old.size();
     } else if (observation.servedGroups().anyMatch(group -> observation.copies(group).isEmpty())) {
       awaited = "a replica of every group";
-    } else if (!hasRoom(target, observation, capacity)) {
+    } else if (!RegroupingRoom.suffices(target, observation, capacity)) {
       awaited =
-          "shard nodes with room for a second set of replicas, on their disks and in their heaps";
+          "shard nodes with room for a second set of replicas, on their disks and in their heaps, and in enough failure domains";
     } else {
       next = new Command.BuildGroups(target.serial());
     }
@@ -97,26 +99,26 @@ final class Regrouper {
         next);
   }
 
-  /// Both sets grow until the old one is dropped, and after the switch nothing can be given up.
-  static boolean hasRoom(GroupSet target, Observation observation, Capacity capacity) {
-    Layout layout = observation.layout();
-    long bytes = Math.max(1, observation.roomFor(target.first()));
-    long replicas = 0;
-    for (Member node : layout.ring(Role.SHARD)) {
-      if (observation.hasWorkingShardDisk(node.name())) {
-        ShardReport report = observation.shard(node.name()).orElseThrow();
-        List<Integer> kept = report.replicas().stream().map(ShardReport.Claim::group).toList();
-        long inHeap = capacity.roomToGrowFor(node.name(), target.first(), kept);
-        replicas += Math.clamp(Math.min(inHeap, report.spareBytes() / bytes), 0, target.size());
-      }
-    }
-    return replicas >= (long) layout.copies(Role.SHARD) * target.size();
+  private static Verdict interrupted(GroupSet target, Observation observation) {
+    int built = built(target, observation);
+    String detail =
+        "The catalog lost commits during the regrouping to %d groups, which waits to see whether the old groups or the new are whole. Of the new, %d have a replica. Start every shard node."
+            .formatted(target.size(), built);
+    return new Verdict(
+        new RegroupingStatus(target.size(), "waiting", built, 0, detail, null),
+        LastCopies.areServing(observation)
+            ? Command.CancelRegrouping.afterALoss(target.serial())
+            : null);
+  }
+
+  private static int built(GroupSet target, Observation observation) {
+    return (int) target.groups().filter(group -> !observation.copies(group).isEmpty()).count();
   }
 
   private Verdict build(
       Regrouping regrouping, long base, Observation observation, boolean settled) {
     GroupSet target = regrouping.target();
-    int built = (int) target.groups().filter(g -> !observation.copies(g).isEmpty()).count();
+    int built = built(target, observation);
     // No query may find the new set much further behind than the old.
     long served =
         observation
@@ -150,7 +152,20 @@ final class Regrouper {
     String detail =
         "The regrouping to %d groups is %s: %d are built, and %d have all their replicas up to date."
             .formatted(target.size(), step, built, ready);
+    if (settled && target.groups().anyMatch(group -> awaitsANode(group, observation))) {
+      detail +=
+          " It waits for shard nodes that are up and have room for more replicas, on their disks and in their heaps. Start or add some, or run `reach regroup --cancel`.";
+    }
     return new Verdict(new RegroupingStatus(target.size(), step, built, ready, detail, null), next);
+  }
+
+  /// For a round in which no move could be made.
+  private static boolean awaitsANode(int group, Observation observation) {
+    Placement placement = observation.layout().placement(group);
+    return placement.holders().isEmpty()
+        || (placement.incoming() == null
+            && !observation.copies(group).isEmpty()
+            && placement.holders().size() < observation.layout().copies(Role.SHARD));
   }
 
   private static boolean isReady(int group, long served, Observation observation) {
@@ -168,31 +183,24 @@ final class Regrouper {
 
   static Optional<Command> giveUp(Observation observation, Capacity capacity) {
     Regrouping regrouping = observation.layout().sets().regrouping();
-    if (regrouping == null) {
+    if (regrouping == null || observation.interrupted().isPresent()) {
       return Optional.empty();
     }
-    int serial = regrouping.target().serial();
-    long neededAfter = Truncation.coveredThrough(observation, regrouping.target().first());
-    if (observation.lostThrough() > neededAfter) {
-      return Optional.of(new Command.CancelRegrouping(serial, "the log lost a block"));
+    GroupSet target = regrouping.target();
+    long neededAfter = Truncation.coveredThrough(observation, target.first());
+    String cause;
+    if (observation.lostThrough() > neededAfter && LastCopies.areServing(observation)) {
+      cause = "the log lost a block";
+    } else if (capacity.isFilledByRegrouping()) {
+      cause = "a shard node's heap had no room for both sets";
+    } else if (RegroupingRoom.fillsTheLog(neededAfter, observation)) {
+      cause = "the log nodes' disks were filling";
+    } else if (RegroupingRoom.fillsShardDisks(target, observation)) {
+      cause = "the shard nodes' disks had no room for both sets";
+    } else {
+      return Optional.empty();
     }
-    if (capacity.isFilledByRegrouping()) {
-      return Optional.of(
-          new Command.CancelRegrouping(serial, "a shard node's heap had no room for both sets"));
-    }
-    List<LogNode.Report> logs =
-        observation.layout().ring(Role.LOG).stream()
-            .flatMap(node -> observation.log(node.name()).stream())
-            .toList();
-    double spare =
-        logs.stream()
-            .mapToDouble(log -> requireNonNullElse(log.spareBytes(), Long.MAX_VALUE))
-            .sum();
-    double kept = (double) Layout.COPIES * observation.bytesBetween(neededAfter, Long.MAX_VALUE);
-    return logs.size() >= observation.layout().copies(Role.LOG)
-            && spare < kept / LOG_HEADROOM_DIVISOR
-        ? Optional.of(new Command.CancelRegrouping(serial, "the log nodes' disks were filling"))
-        : Optional.empty();
+    return Optional.of(new Command.CancelRegrouping(target.serial(), cause));
   }
 
   private Optional<Command> drop(Observation observation) {
@@ -201,6 +209,7 @@ final class Regrouper {
             .layout()
             .sets()
             .unused(observation.progress().horizon())
+            .filter(set -> !LastCopies.mayBeIn(set, observation))
             .map(GroupSet::serial)
             .toList();
     dropsDue.keySet().retainAll(unused);

@@ -26,10 +26,15 @@ record Servability(Observation observation, boolean shownBefore) {
 
   /// Why a new batch could not be served, or empty if it could.
   Optional<String> obstacle() {
-    Optional<String> ahead = replicaAhead();
-    if (ahead.isPresent()) {
-      return ahead;
-    }
+    return replicaAhead().or(this::gap).or(this::awaitedNotice);
+  }
+
+  /// Whether the log has all that each serving group's best replica lacks.
+  boolean hasLogForItsReplicas() {
+    return gap().isEmpty();
+  }
+
+  private Optional<String> gap() {
     long slowest = observation.progress().snapshot();
     for (int group : observation.layout().sets().serving().groups().toArray()) {
       OptionalLong start = bestStart(group);
@@ -38,7 +43,7 @@ record Servability(Observation observation, boolean shownBefore) {
       }
       slowest = Math.min(slowest, start.getAsLong());
     }
-    return lostBlock(observation.manifest().kept().from(slowest)).or(this::awaitedNotice);
+    return lostBlock(observation.manifest().kept().from(slowest));
   }
 
   /// No commit could be marked; see [reach.manifest.View#toNotify].

@@ -123,7 +123,7 @@ final class Statuses {
     return sets.served().size() == 1
         ? Stream.empty()
         : Stream.of(
-            "%s. They are dropped a minute after the last snapshot before %d has expired."
+            "%s. They are dropped a minute after the last snapshot before %d has expired, if every new group has a replica."
                 .formatted(ClusterStatus.KEPT_FOR_PINS, sets.serving().since()));
   }
 

@@ -418,10 +418,19 @@ public sealed interface Command {
   /// @param failure why the cluster gives up; absent if an operator does
   record CancelRegrouping(
       int serial, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String failure)
-      implements Command {}
+      implements Command {
+    public static CancelRegrouping afterALoss(int serial) {
+      return new CancelRegrouping(serial, "the catalog lost commits");
+    }
+  }
 
   /// Drops a set that is [unused][GroupSets#unused].
   record DropGroups(int serial) implements Command {}
+
+  /// Makes a set the only one, since the serving set has lost a group: either the oldest that is
+  /// served, or that of an [interrupted][Regrouping#isInterrupted] regrouping. It is refused if a
+  /// boot or a placement has changed since `epoch`. From format level 10 on.
+  record AdoptGroups(long epoch, int serial) implements Command {}
 
   /// A group's next placement.
   record Move(int group, Placement placement) {}

@@ -20,6 +20,8 @@ import reach.sketch.Sharding;
 ///        ▲                      │ cancel           │ cancel
 ///        └──────────────────────┴──────────────────┘
 ///
+/// If the serving set loses a group, another that is whole is [adopted][Command.AdoptGroups].
+///
 /// @param served oldest first. The last has the newest snapshots, and one other may stay for pins.
 /// @param lastSerial that of the latest set to be begun. None is used twice.
 /// @param failure why the cluster itself cancelled the latest regrouping

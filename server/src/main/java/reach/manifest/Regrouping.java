@@ -13,4 +13,11 @@ import reach.cluster.GroupSet;
 public record Regrouping(
     GroupSet target,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Slot base,
-    long loadsAfter) {}
+    long loadsAfter) {
+
+  /// Whether a loss of commits has ended the base's pin. No more can be built then, but the lost
+  /// commits may have finished the set, and dropped the one that this catalog has as serving.
+  public boolean isInterrupted(long horizon) {
+    return base != null && base.snapshot() < horizon;
+  }
+}

@@ -452,11 +452,11 @@ class CapacityTest {
     GroupSet target = observation().layout().sets().all().getLast();
     allAnswer(LIMIT, 250);
     verdict();
-    assertThat(Regrouper.hasRoom(target, observation(), capacity)).isTrue();
+    assertThat(RegroupingRoom.suffices(target, observation(), capacity)).isTrue();
 
     allAnswer(LIMIT, 350);
     verdict();
-    assertThat(Regrouper.hasRoom(target, observation(), capacity)).isFalse();
+    assertThat(RegroupingRoom.suffices(target, observation(), capacity)).isFalse();
   }
 
   @Test

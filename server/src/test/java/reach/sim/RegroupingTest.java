@@ -376,6 +376,9 @@ class RegroupingTest {
           Operator.regroup(cluster, 3);
           awaitBuilder(cluster);
           cluster.raft.commit(new Command.RecordLoss(cluster.raft.era++));
+          if (FormatLevel.current() >= FormatLevel.FOURTH) {
+            cluster.await("the leader's verdict", () -> sets(cluster).regrouping() == null);
+          }
           assertThat(sets(cluster).failure()).contains("lost commits");
           awaitTidiness(cluster);
           regroup(cluster, 3);

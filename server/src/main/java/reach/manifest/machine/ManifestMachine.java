@@ -450,6 +450,7 @@ public final class ManifestMachine implements StateMachine {
           Command.RevokeToken _,
           Command.BeginRegrouping _,
           Command.SwitchGroups _,
+          Command.AdoptGroups _,
           Command.CancelRegrouping _ ->
           applySetting(envelope, ChangeHistory.Sender.CLUSTER);
       default -> applyAlone(envelope);
@@ -629,7 +630,12 @@ public final class ManifestMachine implements StateMachine {
         regroup(RegroupingChanges.switching(layout, serial, log.snapshot(), timeline.horizon()));
       }
       case Command.CancelRegrouping(int serial, var failure) ->
-          regroup(RegroupingChanges.cancel(layout, serial, failure));
+          regroup(RegroupingChanges.cancel(layout, serial, failure, timeline.horizon()));
+      case Command.AdoptGroups(long decidedOn, int serial) -> {
+        require(since(V0_10), "adopting groups needs format level 10");
+        expectEpoch(decidedOn);
+        regroup(RegroupingChanges.adopt(layout, serial, timeline.horizon()));
+      }
       case Command.DropGroups(int serial) ->
           regroup(RegroupingChanges.drop(layout, serial, timeline.horizon()));
       case Command.AddHolders(var holders) -> {
@@ -803,7 +809,9 @@ public final class ManifestMachine implements StateMachine {
   /// The newest that the horizon may be.
   private long heldSnapshot() {
     Regrouping regrouping = layout.sets().regrouping();
-    return regrouping == null || regrouping.base() == null
+    return regrouping == null
+            || regrouping.base() == null
+            || regrouping.isInterrupted(timeline.horizon())
         ? Long.MAX_VALUE
         : regrouping.base().snapshot();
   }
@@ -1052,10 +1060,10 @@ public final class ManifestMachine implements StateMachine {
       timeline = timeline.from(log.snapshot(), newestSpec());
     }
     record(ChangeHistory.Sender.CLUSTER, new ChangeSummary("loss", null));
-    if (layout.sets().regrouping() != null) {
-      // Its base can no longer be pinned.
-      var cancel =
-          new Command.CancelRegrouping(layout.sets().lastSerial(), "the catalog lost commits");
+    Regrouping regrouping = layout.sets().regrouping();
+    // From level 10 on, the leader ends one that has a base, once it knows which set is whole.
+    if (regrouping != null && !(since(V0_10) && regrouping.isInterrupted(timeline.horizon()))) {
+      var cancel = Command.CancelRegrouping.afterALoss(layout.sets().lastSerial());
       applySetting(new Envelope(0, cancel), ChangeHistory.Sender.CLUSTER);
     }
   }

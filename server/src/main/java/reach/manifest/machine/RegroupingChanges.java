@@ -84,7 +84,7 @@ final class RegroupingChanges {
     return with(layout, new GroupSets(served, null, serial, null));
   }
 
-  static View cancel(Layout layout, int serial, @Nullable String failure) {
+  static View cancel(Layout layout, int serial, @Nullable String failure, long horizon) {
     GroupSets sets = layout.sets();
     if (serial > 0 && sets.serving().serial() == serial) {
       throw new Refusal(
@@ -92,11 +92,32 @@ final class RegroupingChanges {
           "the regrouping to %d groups has ended; regroup again to go back"
               .formatted(sets.serving().size()));
     }
+    if (failure == null && interrupted(layout, serial, horizon).isPresent()) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "the catalog has lost commits, so the new groups may have the only copies. Start the shard nodes; the regrouping then ends by itself");
+    }
     // An operator's cancellation also ends the report of a failure.
     boolean noted = serial == sets.lastSerial() && sets.failure() != null && failure == null;
     return underWay(layout, serial).isEmpty() && !noted
         ? layout.view()
         : with(layout, new GroupSets(sets.served(), null, serial, failure));
+  }
+
+  private static Optional<Regrouping> interrupted(Layout layout, int serial, long horizon) {
+    return underWay(layout, serial).filter(regrouping -> regrouping.isInterrupted(horizon));
+  }
+
+  /// Either of the sets that may be adopted has every snapshot that can be pinned.
+  static View adopt(Layout layout, int serial, long horizon) {
+    GroupSets sets = layout.sets();
+    Optional<GroupSet> built = interrupted(layout, serial, horizon).map(Regrouping::target);
+    GroupSet heir = built.orElse(sets.served().getFirst());
+    if (heir.serial() != serial || heir.equals(sets.serving())) {
+      throw new Refusal(Reason.STALE, "those groups cannot take over");
+    }
+    String failure = built.isPresent() ? null : "every replica of a new group was lost";
+    return with(layout, new GroupSets(List.of(heir), null, sets.lastSerial(), failure));
   }
 
   static View drop(Layout layout, int serial, long horizon) {

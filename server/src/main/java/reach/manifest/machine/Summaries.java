@@ -73,6 +73,7 @@ final class Summaries {
       case Command.BeginRegrouping begin ->
           new ChangeSummary(REGROUP, "began, to %d groups".formatted(begin.groups()));
       case Command.SwitchGroups _ -> new ChangeSummary(REGROUP, "finished");
+      case Command.AdoptGroups _ -> new ChangeSummary(REGROUP, "kept the groups that were whole");
       case Command.CancelRegrouping(_, var failure) ->
           new ChangeSummary(REGROUP, failure == null ? "cancelled" : "failed: " + failure);
       case Command.ActivateSpec spec -> new ChangeSummary(SETTINGS, "sketch spec " + spec.number());
