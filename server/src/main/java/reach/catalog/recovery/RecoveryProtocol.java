@@ -181,7 +181,7 @@ public final class RecoveryProtocol {
           "the log of %s went on in another way than the other voters', as before a rebuild or a roll-back, so it does not vote. If its disk is the right one, stop the voters and restore theirs. If not, stop it, move its data folder away and start it."
               .formatted(describe(reports.getLast().witness(), origin));
       case RecoveryRules.Await(List<String> nodes) ->
-          "it cannot rule out lost writes. Most voters have restarted or are silent, and %d nodes that could vouch for their disks are silent, such as %s. Start them, with an empty data folder where a disk is gone. If they cannot run again, accept the loss, which keeps all that any voter's disk holds."
+          "it cannot rule out lost writes. Most voters have restarted or are silent, and %d nodes that could vouch for their disks are silent, such as %s. Start them, with an empty data folder where a disk is gone. If they cannot run again, say that they have stopped, or accept the loss, which keeps all that any voter's disk holds."
               .formatted(nodes.size(), names(nodes));
       case RecoveryRules.OtherSet(long version) when version > rules.version() ->
           "the voters have changed, and this node has yet to hear how.";

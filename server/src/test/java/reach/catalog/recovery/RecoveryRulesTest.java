@@ -359,6 +359,16 @@ final class RecoveryRulesTest {
         .containsOnly(new RecoveryRules.Await(List.of("n5", "n6")));
   }
 
+  /// The voters get the very answers of [#sevenNodesRestartWithoutAnyOne].
+  @Test
+  @ExpectedToFail(
+      value = "every disk that answers is as it was before the batch, when it had to serve",
+      withExceptions = AssertionError.class)
+  void sixOldImagesLoseNoBatchThatTheSeventhNodeHasWhileItIsAway() {
+    assertThat(new DiskMix(Collections.nCopies(5, Disk.OLD), Disk.OLD, Disk.AWAY).losesTheBatch())
+        .isFalse();
+  }
+
   @Test
   void noMixOfSevenNodesLosesABatchThatBothOtherNodesHaveEvenIfTheyAreAway() {
     for (Disk first : List.of(Disk.LATEST, Disk.AWAY)) {

@@ -196,10 +196,12 @@ final class CommitMarkService implements AutoCloseable {
   }
 
   /// The [#outsideKeepers], of which a new era waits for one. A lone voter does not depend on a
-  /// lone other node, since each of its restarts begins an era.
+  /// lone gateway, since each of its restarts begins an era.
   static List<Member> reliedOn(List<Member> members, List<Member> voters) {
     List<Member> keepers = outsideKeepers(members);
-    return keepers.size() > 1 || voters.size() > 1 ? keepers : List.of();
+    boolean holdData =
+        keepers.stream().anyMatch(node -> node.has(Role.LOG) || node.has(Role.SHARD));
+    return holdData || keepers.size() > 1 || voters.size() > 1 ? keepers : List.of();
   }
 
   /// The nodes that do not vote and are sent marks: the log nodes among them, and others if those

@@ -24,7 +24,7 @@
 ///
 /// - All but two of the log nodes that are not drained. A lone voter also waits for one that synced
 ///   each mark beside its own.
-/// - One of the nodes that get marks and do not vote. A lone voter does without a lone such node.
+/// - One of the nodes that get marks and do not vote. A lone voter does without a lone gateway.
 /// - Every node that is not drained, if a voter's disk is in doubt, or a node that gets marks has
 ///   lost its own. A node that was gone when a loss was accepted is awaited only in the first case,
 ///   until it answers again.

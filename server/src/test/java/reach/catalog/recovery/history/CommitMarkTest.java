@@ -397,6 +397,15 @@ final class CommitMarkTest {
   }
 
   @Test
+  void aLoneVoterAwaitsALoneShardNode() {
+    List<Member> nodes = nodes(1, 1, List.of(Role.SHARD));
+    List<Member> other = nodes.subList(1, 2);
+
+    assertThat(CommitMarkQuery.indispensable(nodes, other, nodes.subList(0, 1), Set.of()))
+        .isEqualTo(other);
+  }
+
+  @Test
   void twoNodesThatDoNotVoteGetEachMarkButOneThatIsDownIsDoneWithout() {
     List<Member> nodes = nodes(3, 2, List.of(Role.SHARD));
     Set<String> marked = ConcurrentHashMap.newKeySet();
