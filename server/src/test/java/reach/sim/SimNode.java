@@ -139,6 +139,7 @@ final class SimNode {
     host = new Host(config, transport, new CompositeMeterRegistry(), booted, disk);
     manifest =
         new ManifestClient(config, cluster.raft.client(host), host.hedger(), (_, _, _) -> {});
+    manifest.serveNewestMarked(transport);
     roles =
         StorageRoles.start(
             host,
