@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `PageIT.signingInAgainGoesOnWithWhatWasOpenedOrTyped` and `aTabThatCannotRenewAJwtLeavesThatToTheOneThatCan`.
+
+**Smaller faults of the page,** from the same test, were mended with it. A list by index did not say that its limits had been edited. A seed with no household said to lower the limits (`aSeedWithNoHouseholdIsSaidToHaveNone`). A curve's point went back to its estimate after an exact count (`aPointOfTheCurveStaysCountedExactly`). The page was blank while the issuer hung, and a refusal was far from the button for signing in.

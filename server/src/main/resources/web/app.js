@@ -271,6 +271,8 @@ function explainEmptiedPool() {
 function showAnswer(question, answer, isPinned, found = { question }) {
   const pin = { snapshot: answer.snapshot, cluster: answer.cluster };
   shown = { asked: { ...question, ...pin }, question: { ...found.question, ...pin }, answer, isPinned, note: found.note };
+  // A point of the curve may have been counted exactly since.
+  curve &&= curve.map((point) => (point.question.pricing.budget === shown.question.pricing?.budget ? { question: shown.question, answer } : point));
   // Reloading asks the same of the newest data, unless the plan came from a shared link.
   const address = question.lists ? toLink(isPinned ? question : { k: question.k, lists: question.lists, pricing: question.pricing, limits: question.limits, goal: question.goal }) : location.href;
   keepView(address.length <= LONGEST_LINK ? address : location.pathname);
@@ -285,6 +287,8 @@ function showAnswer(question, answer, isPinned, found = { question }) {
     showBlank("No pick of the saved plan has a household now", "Run the plan to pick anew.");
   } else if (answer.comparison.target_households === 0) {
     showBlank("No household is in the target", "Loosen “Whom to reach”, or load some data if the cluster is new.");
+  } else if (answer.segments.length === 0 && answer.seeds?.every(({ households }) => households === 0)) {
+    showBlank("No household is in the seed", "Loosen “Whom to resemble”: a household must be in all of its segments.");
   } else if (answer.segments.length === 0 && answer.seeds && answer.pool_exhausted) {
     showBlank("Nothing to pick", `No segment that can be picked is like the seed. Lower the limits under “Whom to resemble”. ${unpricedNote(answer)}`);
   } else if (answer.segments.length === 0 && answer.unpriced !== undefined) {
@@ -398,6 +402,7 @@ function listAlike() {
     const found = await api.alike(text, { min_index: 1, ...readForm().limits }, signal);
     showAlike(text, found);
     showOnly("alike");
+    answered = readForm();
     announce(byId("alike-title").textContent);
     reveal();
   };
@@ -583,7 +588,9 @@ byId("sign-out").addEventListener("click", () => {
 });
 addEventListener("beforeunload", warnOfLoss);
 addEventListener("hashchange", followAddress);
+byId("signing-in").hidden = !new URLSearchParams(location.search).has("code");
 signIn.finish().then(({ jwt, problem, work }) => {
+  byId("signing-in").hidden = true;
   if (jwt) api.token.set(jwt);
   if (work) unpackWork(work);
   // Anyone can send a link with a code, and that must not sign the browser out.

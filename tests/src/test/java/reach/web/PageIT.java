@@ -280,6 +280,8 @@ class PageIT {
     browser.awaitText("#alike-title", "2 segments like");
     assertThat(browser.texts("#alike-rows tr"))
         .containsExactly("1 cars/used 60 50 2.50", "2 cars/new 100 20 0.60");
+    browser.find("#min_index").sendKeys("1");
+    browser.awaitText("#stale", "You have changed the question");
 
     browser.find("#none_of").sendKeys("geo/ohio", Keys.ENTER);
     run(5);
@@ -298,6 +300,12 @@ class PageIT {
     run(5);
     browser.awaitText("#blank", "is like the seed");
     assertThat(saved.toFile().delete()).isTrue();
+  }
+
+  @Test
+  void aSeedWithNoHouseholdIsSaidToHaveNone() {
+    browser.open(page + "#k=5&like=cars/copy&like=cars/used&v=2");
+    browser.awaitText("#blank", "No household is in the seed");
   }
 
   @Test
@@ -914,12 +922,29 @@ class PageIT {
 
     browser.open(page + "#k=5&pool_prefix=ads/&impressions=100&goal=35&v=2");
     browser.awaitText("#goal-note", "No plan that costs less");
+    assertThat(browser.find("#cost-note").getText()).isEqualTo("Counted exactly");
     assertThat(browser.texts("#picks .id, #cost")).containsExactly("20.00", "ads/cheap");
 
     browser.open(page + "#k=2&include=ads/dear&impressions=100&budget=5&v=1");
     browser.awaitText("#problem", "“Must have” costs 300, but the budget is 5.");
     browser.open(page + "#k=2&include=ads/unpriced&max_cpm=5&v=1");
     browser.awaitText("#problem", "1 segment without a price");
+  }
+
+  @Test
+  void aPointOfTheCurveStaysCountedExactly() {
+    ingest(rows("point/1", 0, 10));
+    describe("point/1,,1\n");
+    changeAnswers("exact: JSON.parse(init.body).exact ?? false");
+    browser.script("location.hash = 'k=5&pool=point/1&impressions=100&budget=20&v=1'");
+    browser.awaitText("#reach", "≈10");
+    browser.find("#plan-curve").sendKeys(Keys.ENTER);
+    browser.awaitText("#curve-rows tr:last-child", "≈10");
+
+    browser.find("#exact").sendKeys(Keys.ENTER);
+
+    browser.awaitText("#curve-rows tr:last-child", "20.00 1.00 10 1");
+    client.deleteSegments(new Selection(List.of(), List.of("point/1")));
   }
 
   @Test
