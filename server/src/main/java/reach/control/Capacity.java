@@ -7,17 +7,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reach.cluster.Member;
+import reach.cluster.Role;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
 import reach.manifest.Bulletin;
 import reach.manifest.ClusterStatus;
+import reach.manifest.Layout;
 import reach.shard.HeldHouseholds;
 
 /// Keeps the shard nodes from being sent more households than their heaps hold. The catalog has
 /// their limits. This remembers what they last held, since one that is silent or behind must later
-/// take all that its groups have.
+/// take all that its groups have. The rest of a node's tables counts as the households that it
+/// [displaces][HeldHouseholds#displacedBy].
 final class Capacity {
   /// A slice takes at least a fingerprint for each of its households.
   private static final int SLICE_BYTES_A_HOUSEHOLD = 12;
@@ -31,6 +36,9 @@ final class Capacity {
   /// The limit of a node with a heap of 256 MB, presumed while the catalog knows of none.
   private static final long UNHEARD_LIMIT = 2_500_000;
 
+  /// For a node that the catalog knows no limit of. Its allowance can be added to it.
+  private static final long NO_LIMIT = Long.MAX_VALUE / 2;
+
   /// @param full why no pairs may be added; absent if they may
   /// @param overfull whether not even an erasure or a restore may bring more households
   /// @param mustWait whether the blocks that are not yet applied could overfill a node
@@ -39,10 +47,7 @@ final class Capacity {
 
   /// The households of one node's groups.
   private static final class Load {
-    long held;
-
-    /// The part of that in groups that are being built.
-    long building;
+    final List<Integer> kept = new ArrayList<>();
 
     /// The most that unapplied blocks can bring to groups with an open replica.
     long coming;
@@ -97,10 +102,11 @@ final class Capacity {
     groups.keySet().removeIf(observation.layout().sets()::isRetired);
     observation.groups().forEach(group -> of(group).update(observation));
     long expected = observation.shareOfANewGroup(group -> of(group).households());
-    observation
-        .groups()
-        .filter(observation::isBeingBuilt)
-        .forEach(group -> of(group).expect(expected));
+    List<Integer> building =
+        observation.groups().filter(observation::isBeingBuilt).boxed().toList();
+    LongStream built = building.stream().mapToLong(group -> of(group).measuredOthers());
+    long others = (long) built.filter(each -> each > 0).average().orElse(0);
+    building.forEach(group -> of(group).expect(expected, others));
     if (groups.values().stream().allMatch(GroupHouseholds::isKnown)) {
       inheritedLargest = 0;
     }
@@ -115,25 +121,44 @@ final class Capacity {
               : mostAfter(group, counted.applied(), observation, bytesAfter);
       for (String node : observation.layout().placement(group).keepers()) {
         Load load = loads.computeIfAbsent(node, _ -> new Load());
-        load.held += counted.households();
-        load.building += observation.isBeingBuilt(group) ? counted.households() : 0;
+        load.kept.add(group);
         load.coming += counted.isOpen() ? unapplied : 0;
         load.stranded += counted.isOpen() ? 0 : unapplied;
         load.guessed += counted.isKnown() ? 0 : largest - counted.households();
       }
     }
+    Map<String, List<Integer>> served = new HashMap<>();
+    loads.forEach(
+        (node, load) ->
+            served.put(
+                node, load.kept.stream().filter(g -> !observation.isBeingBuilt(g)).toList()));
     filledByRegrouping =
-        fillsANode(loads, load -> load.held)
-            && !fillsANode(loads, load -> load.held - load.building);
+        served.entrySet().stream().noneMatch(node -> isFull(node.getKey(), node.getValue()))
+            && (loads.entrySet().stream()
+                    .anyMatch(node -> isFull(node.getKey(), node.getValue().kept))
+                || (others > 0
+                    && !haveRoom(observation.layout(), served, building.size(), expected, others)));
     return verdict(loads, observation);
   }
 
-  private boolean fillsANode(Map<String, Load> loads, ToLongFunction<Load> households) {
-    return loads.entrySet().stream()
-        .anyMatch(node -> households.applyAsLong(node.getValue()) >= limitOf(node.getKey()));
+  private boolean isFull(String node, Collection<Integer> kept) {
+    return takenBy(node, kept) >= limitOf(node);
   }
 
-  /// Whether adds are refused only because of the groups that are being built.
+  /// Whether the nodes could take every replica of so many new groups. What their sizes take is
+  /// known only once one is built.
+  private boolean haveRoom(
+      Layout layout, Map<String, List<Integer>> served, int count, long households, long others) {
+    long replicas = 0;
+    for (Member member : layout.ring(Role.SHARD)) {
+      long limit = limitOf(member.name());
+      List<Integer> kept = served.getOrDefault(member.name(), List.of());
+      replicas += Math.min(count, groupsBelow(limit, limit, households, others, kept));
+    }
+    return replicas >= (long) layout.copies(Role.SHARD) * count;
+  }
+
+  /// Whether the groups that are being built are all that stops adds, or cannot all fit.
   boolean isFilledByRegrouping() {
     return filledByRegrouping;
   }
@@ -149,9 +174,10 @@ final class Capacity {
       full = full == null ? whyFull(node, load) : full;
       if (limits.containsKey(node)) {
         long limit = limitOf(node);
-        overfull |= HeldHouseholds.overfill(load.held, limit);
-        mustWait |= overfills(load.coming, load.held, limit);
-        if (load.held >= limit / 100 * WARNING_PERCENT) {
+        long held = takenBy(node, load.kept);
+        overfull |= HeldHouseholds.overfill(held, limit);
+        mustWait |= overfills(load.coming, held, limit);
+        if (held >= limit / 100 * WARNING_PERCENT) {
           filling.add(node);
         }
       }
@@ -173,12 +199,14 @@ final class Capacity {
   }
 
   private @Nullable String whyFull(String node, Load load) {
-    if (load.held >= limitOf(node)) {
-      return "the shard groups of %s have seen %d households, and its heap has room for %d. Give it a larger heap, or add shard nodes."
-          .formatted(node, load.held, limitOf(node));
+    long held = takenBy(node, load.kept);
+    if (held >= limitOf(node)) {
+      long seen = householdsOf(load.kept);
+      String beside = seen == held ? "" : " beside their segments' sizes";
+      return "the shard groups of %s have seen %d households, and its heap has room for %d%s. Give it a larger heap, or add shard nodes."
+          .formatted(node, seen, Math.max(0, limitOf(node) - (held - seen)), beside);
     }
-    if (load.stranded > 0
-        && overfills(load.stranded, load.held + load.guessed, likelyLimitOf(node))) {
+    if (load.stranded > 0 && overfills(load.stranded, held + load.guessed, likelyLimitOf(node))) {
       return "no replica of a shard group of %s is up, and the log may already hold more households than its heap has room for. Start one of that group's nodes."
           .formatted(node);
     }
@@ -197,8 +225,7 @@ final class Capacity {
     if (kept.isEmpty() && holders.stream().anyMatch(holder -> limitOf(holder) <= limit)) {
       return true;
     }
-    return fits(node, group, kept)
-        && (anyFull || of(group).households() + householdsOf(kept) < limit);
+    return fits(node, group, kept) && (anyFull || !isFull(node, with(group, kept)));
   }
 
   /// Whether a node can take a group that need not move. It must not fill, and may come near that
@@ -223,7 +250,7 @@ final class Capacity {
   }
 
   double shareOf(String node, Collection<Integer> kept) {
-    return (double) householdsOf(kept) / (double) limitOf(node);
+    return (double) takenBy(node, kept) / (double) limitOf(node);
   }
 
   /// Whether a group would bring a node to the warning.
@@ -232,27 +259,54 @@ final class Capacity {
   }
 
   private double shareWith(String node, int group, Collection<Integer> kept) {
-    return (double) (of(group).households() + householdsOf(kept)) / (double) limitOf(node);
+    return shareOf(node, with(group, kept));
   }
 
   /// How many groups like one a node can take beside those that it keeps, without filling.
   long roomFor(String node, int group, Collection<Integer> kept) {
-    return groupsBelow(limitOf(node), group, kept);
+    return groupsBelow(limitOf(node), node, group, kept);
   }
 
   /// The same without coming to the warning, though a node with no group can take any that fits.
   long roomToGrowFor(String node, int group, Collection<Integer> kept) {
     long alone = kept.isEmpty() ? Math.min(1, roomFor(node, group, kept)) : 0;
-    return Math.max(alone, groupsBelow(limitOf(node) / 100 * WARNING_PERCENT, group, kept));
+    return Math.max(alone, groupsBelow(limitOf(node) / 100 * WARNING_PERCENT, node, group, kept));
   }
 
-  private long groupsBelow(long households, int group, Collection<Integer> kept) {
-    return Math.max(0, households - householdsOf(kept) - 1) / Math.max(1, of(group).households());
+  private long groupsBelow(long most, String node, int group, Collection<Integer> kept) {
+    return groupsBelow(most, limitOf(node), of(group).households(), of(group).others(), kept);
+  }
+
+  /// How many groups of these households and others keep a node with this limit under `most`.
+  private long groupsBelow(
+      long most, long limit, long households, long others, Collection<Integer> kept) {
+    long room = most - householdsOf(kept) - 1;
+    long forBoth = room + HeldHouseholds.allowanceForOthers(limit) - othersOf(kept);
+    return Math.max(
+        0, Math.min(room / Math.max(1, households), forBoth / Math.max(1, households + others)));
   }
 
   private boolean fits(String node, int group, Collection<Integer> kept) {
-    long numbers = of(group).numbers() + kept.stream().mapToLong(each -> of(each).numbers()).sum();
-    return !overfills(numbers, 0, limitOf(node));
+    List<Integer> all = with(group, kept);
+    long numbers = all.stream().mapToLong(each -> of(each).numbers()).sum();
+    return !overfills(numbers + displacedBy(node, all), 0, limitOf(node));
+  }
+
+  private static List<Integer> with(int group, Collection<Integer> kept) {
+    return Stream.concat(kept.stream(), Stream.of(group)).toList();
+  }
+
+  /// How much of a node's limit some groups take.
+  private long takenBy(String node, Collection<Integer> some) {
+    return householdsOf(some) + displacedBy(node, some);
+  }
+
+  private long displacedBy(String node, Collection<Integer> some) {
+    return HeldHouseholds.displacedBy(othersOf(some), limitOf(node));
+  }
+
+  private long othersOf(Collection<Integer> some) {
+    return some.stream().mapToLong(group -> of(group).others()).sum();
   }
 
   /// A node whose limit the catalog lacks is taken to be like the smallest that is known.
@@ -267,7 +321,7 @@ final class Capacity {
   }
 
   private long limitOf(String node) {
-    return limits.getOrDefault(node, Long.MAX_VALUE);
+    return limits.getOrDefault(node, NO_LIMIT);
   }
 
   private long householdsOf(Collection<Integer> some) {

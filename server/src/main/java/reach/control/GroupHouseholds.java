@@ -21,6 +21,8 @@ final class GroupHouseholds {
 
   private long households;
   private long numbers;
+  private long others;
+  private long expectedOthers;
   private long applied;
   private boolean open;
   private boolean known;
@@ -48,6 +50,7 @@ final class GroupHouseholds {
       long count = held.byGroup().getOrDefault(group, 0L);
       most = Math.max(most, count);
       numbers = Math.max(numbers, held.numbers().getOrDefault(group, 0L));
+      others = Math.max(others, held.others().getOrDefault(group, 0L));
       applied = open ? Math.max(applied, claim.applied()) : claim.applied();
       open = true;
       known = true;
@@ -60,7 +63,8 @@ final class GroupHouseholds {
   }
 
   /// For a group that is being built, and may have no replica yet.
-  void expect(long share) {
+  void expect(long share, long siblingsOthers) {
+    expectedOthers = siblingsOthers;
     households = Math.max(households, share);
     known = true;
   }
@@ -89,6 +93,16 @@ final class GroupHouseholds {
   /// What a copy of the group takes, with the room of the households that it has forgotten.
   long numbers() {
     return Math.max(numbers, households);
+  }
+
+  /// The most that a keeper has told of [HeldHouseholds#others], or 0.
+  long measuredOthers() {
+    return others;
+  }
+
+  /// The same, or what is expected of a group that has no replica yet.
+  long others() {
+    return others > 0 ? others : expectedOthers;
   }
 
   /// The snapshot that [#households] is known to include; 0 if none is.

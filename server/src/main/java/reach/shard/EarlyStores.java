@@ -36,7 +36,7 @@ final class EarlyStores implements AutoCloseable {
       return false;
     }
     try {
-      long room = HeldHouseholds.mostToOpen() - householdNumbers();
+      long room = HeldHouseholds.mostToOpen() - roomTaken();
       folders.makeDurable(folder);
       if (opener.conversion(folder, identity).isEmpty()
           && opener.householdsIn(folder, identity, room) <= room) {
@@ -62,9 +62,11 @@ final class EarlyStores implements AutoCloseable {
     }
   }
 
-  /// What they take of the heap's room.
-  long householdNumbers() {
-    return byFolder.values().stream().mapToLong(Store::householdNumbers).sum();
+  /// What they take of the heap's room, in households.
+  long roomTaken() {
+    return byFolder.values().stream()
+        .mapToLong(store -> store.householdNumbers() + HeldHouseholds.othersOf(store))
+        .sum();
   }
 
   @Override

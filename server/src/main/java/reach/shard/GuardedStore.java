@@ -71,6 +71,11 @@ final class GuardedStore {
     return store.unwrittenBytes();
   }
 
+  /// As [HeldHouseholds#others].
+  long others() {
+    return HeldHouseholds.othersOf(store);
+  }
+
   long householdNumbers() {
     return store.householdNumbers();
   }

@@ -1,10 +1,16 @@
 package reach.shard;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.HashMap;
 import java.util.Map;
 import reach.cluster.Role;
 import reach.runtime.Host;
+import reach.store.Store;
+import reach.store.engine.state.SharedHeap;
 import reach.store.engine.write.Headroom;
+import reach.wire.FormatLevel;
 
 /// The households that a node's replicas keep in its heap.
 ///
@@ -12,11 +18,20 @@ import reach.store.engine.write.Headroom;
 /// @param byGroup for each replica that is open, or too large to open
 /// @param numbers for each that is open, with the room that forgotten households have left. Only
 ///   their own group can use that.
-public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer, Long> numbers) {
+/// @param others for each that is open, how many households would take as much heap as the rest of
+///   its tables, which is mostly the segments' sizes. It is empty below the fourth
+///   [level][FormatLevel].
+public record HeldHouseholds(
+    long limit,
+    Map<Integer, Long> byGroup,
+    Map<Integer, Long> numbers,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, Long> others) {
   /// What a node needs however few households it has.
   private static final long FIXED_BYTES = 96 << 20;
 
-  /// Of the heap for each household, which takes about two thirds of that.
+  /// Of the heap for each household, which takes 27 at most. The rest is for the slack, for the
+  /// [allowance][#allowanceForOthers], and for the shares of [SharedHeap].
   private static final int BYTES_EACH = 46;
 
   /// A gateway on the same node needs room for the largest plan too.
@@ -43,17 +58,39 @@ public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer
 
   /// For replicas that have forgotten none.
   public HeldHouseholds(long limit, Map<Integer, Long> byGroup) {
-    this(limit, byGroup, byGroup);
+    this(limit, byGroup, byGroup, Map.of());
   }
 
   static HeldHouseholds of(Host host, Replicas replicas) {
     Map<Integer, Long> byGroup = new HashMap<>(replicas.tooLarge());
     Map<Integer, Long> numbers = new HashMap<>();
+    Map<Integer, Long> others = new HashMap<>();
     for (Replica replica : replicas.working()) {
+      others.put(replica.claim().group(), replica.store().others());
       byGroup.put(replica.claim().group(), replica.store().households());
       numbers.put(replica.claim().group(), replica.store().householdNumbers());
     }
-    return new HeldHouseholds(limitOf(host), byGroup, numbers);
+    return new HeldHouseholds(
+        limitOf(host),
+        byGroup,
+        numbers,
+        FormatLevel.current() >= FormatLevel.FOURTH ? others : Map.of());
+  }
+
+  /// One store's part of [#others].
+  static long othersOf(Store store) {
+    return store.otherTableBytes() / SharedHeap.HOUSEHOLD_BYTES;
+  }
+
+  /// How much [#others] a node can have beside its limit of households. That is an eighth of its
+  /// heap, which by default holds the sizes of 40M segments in three replicas.
+  public static long allowanceForOthers(long limit) {
+    return limit / 9 * 2;
+  }
+
+  /// How many households' room this much [#others] takes.
+  public static long displacedBy(long others, long limit) {
+    return Math.max(0, others - allowanceForOthers(limit));
   }
 
   /// The [#limit] of this process.
@@ -97,6 +134,10 @@ public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer
   }
 
   private long total() {
+    return sumOf(byGroup) + displacedBy(sumOf(others), limit);
+  }
+
+  private static long sumOf(Map<Integer, Long> byGroup) {
     return byGroup.values().stream().mapToLong(Long::longValue).sum();
   }
 }

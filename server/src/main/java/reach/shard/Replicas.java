@@ -56,7 +56,10 @@ final class Replicas {
 
   /// How many households a further replica may have.
   long roomToOpen() {
-    long held = byGroup.values().stream().mapToLong(each -> each.store().householdNumbers()).sum();
+    long held =
+        byGroup.values().stream()
+            .mapToLong(each -> each.store().householdNumbers() + each.store().others())
+            .sum();
     return Math.max(0, HeldHouseholds.mostToOpen() - held);
   }
 
@@ -99,13 +102,18 @@ final class Replicas {
   /// Whether they hold so many households together that none may apply more.
   boolean exhaustHeap() {
     long households = 0;
+    long others = 0;
     for (Replica replica : byGroup.values()) {
-      households += replica.store().isRetired() ? 0 : replica.store().households();
+      if (!replica.store().isRetired()) {
+        households += replica.store().households();
+        others += replica.store().others();
+      }
     }
+    households += HeldHouseholds.displacedBy(others, householdLimit);
     boolean exhausted = HeldHouseholds.exhaustHeap(households, householdLimit);
     if (!outOfHeap.getAndSet(exhausted) && exhausted) {
       LOG.error(
-          "Stopped applying batches: this node has {} households, and its heap has room for {}",
+          "Stopped applying batches: this node's replicas take the room of {} households, and its heap has room for {}",
           households,
           householdLimit);
     }

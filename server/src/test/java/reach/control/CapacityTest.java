@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import reach.cluster.GroupSet;
@@ -57,6 +58,9 @@ class CapacityTest {
   private List<Placement> newGroups = List.of();
 
   private boolean switched;
+
+  /// What each group that has a replica tells of the rest of its tables.
+  private final Map<Integer, Long> others = new HashMap<>();
 
   @Test
   void aWarningComesBeforeTheRefusalWhichALargerHeapEnds() {
@@ -113,6 +117,50 @@ class CapacityTest {
     assertThat(verdict().full()).isNull();
     assertThat(GroupMoves.plan(observation(), Set.of("n0"), LagDetector.Verdict.NONE, capacity))
         .hasSize(1);
+  }
+
+  @Test
+  void segmentsSizesTakeTheHouseholdsRoomOnlyPastTheirAllowance() {
+    others.putAll(Map.of(0, LIMIT / 10, 1, LIMIT / 10));
+    allAnswer(LIMIT, 799);
+    assertThat(verdict().full()).isNull();
+
+    others.put(1, LIMIT / 4);
+    allAnswer(LIMIT, 799);
+    assertThat(verdict().full()).contains("room for 1394 beside their segments' sizes");
+
+    allAnswer(2 * LIMIT, 799);
+    assertThat(verdict().full()).isNull();
+  }
+
+  @Test
+  void aGroupIsNotMovedToANodeWhoseHeapCannotHoldItsSizes() {
+    others.putAll(Map.of(0, LIMIT, 1, LIMIT / 2));
+    allAnswer(2 * LIMIT, 10);
+    answers.remove("n0");
+    answer("n3", LIMIT, 10);
+    assertThat(verdict().full()).isNull();
+    assertThat(GroupMoves.plan(observation(), Set.of("n0"), LagDetector.Verdict.NONE, capacity))
+        .isEmpty();
+
+    answer("n3", 2 * LIMIT, 10);
+    assertThat(verdict().full()).isNull();
+    assertThat(GroupMoves.plan(observation(), Set.of("n0"), LagDetector.Verdict.NONE, capacity))
+        .hasSize(1);
+  }
+
+  @Test
+  void aRegroupingIsGivenUpOnceItsFirstReplicaShowsThatTheSizesOfAllCannotFit() {
+    newGroups = Stream.of("n0", "n1", "n2", "n3").map(List::of).map(Placement::settled).toList();
+    others.put(FIRST_NEW_GROUP, LIMIT / 4);
+    allAnswer(LIMIT, 10);
+    verdict();
+    assertThat(Regrouper.giveUp(observation(), capacity)).isEmpty();
+
+    others.put(FIRST_NEW_GROUP, LIMIT / 2);
+    allAnswer(LIMIT, 10);
+    assertThat(verdict().full()).isNull();
+    assertThat(Regrouper.giveUp(observation(), capacity).orElseThrow().toString()).contains("heap");
   }
 
   @Test
@@ -530,8 +578,11 @@ class CapacityTest {
     Map<Integer, Long> held = new HashMap<>();
     List<ShardReport.Claim> claims = new ArrayList<>();
     Layout layout = layout();
-    for (int group : layout.sets().served().stream().flatMapToInt(GroupSet::groups).toArray()) {
-      if (layout.placement(group).holders().contains(node)) {
+    Map<Integer, Long> sizes = new HashMap<>();
+    for (int group : layout.groups().toArray()) {
+      boolean exists = !layout.sets().isBeingBuilt(group) || others.containsKey(group);
+      if (exists && layout.placement(group).holders().contains(node)) {
+        sizes.put(group, others.getOrDefault(group, 0L));
         held.put(group, eachGroup);
         claims.add(new ShardReport.Claim(group, APPLIED, APPLIED, true, 0));
       }
@@ -545,7 +596,7 @@ class CapacityTest {
             1L << 40,
             null,
             false,
-            new HeldHouseholds(limit, held),
+            new HeldHouseholds(limit, held, held, sizes),
             List.of(),
             List.of(),
             flushable.get(node));

@@ -193,6 +193,12 @@ public interface Store extends AutoCloseable {
     return 0;
   }
 
+  /// The heap that its tables take beside the households, most of it for the segments' sizes. It
+  /// may be asked once the store is closed.
+  default long otherTableBytes() {
+    return 0;
+  }
+
   /// How many it has made room for. The room of those that it forgets is used again, and never
   /// given back.
   default long householdNumbers() {

@@ -37,8 +37,8 @@ public final class HouseholdTable {
 
   private static final int PAGE_BITS = Integer.numberOfTrailingZeros(PAGE);
 
-  /// What a bucket takes while it is empty.
-  private static final int BUCKET_BYTES = 224;
+  /// What it takes while it is empty.
+  static final long EMPTY_BYTES = BUCKETS * 224L;
 
   /// By bucket and page, two longs a household: its position and [#ERASED]; then its placement and
   /// its degree. Only a bucket's last page may be short.
@@ -47,7 +47,7 @@ public final class HouseholdTable {
   private final BucketIndex[] indexes = new BucketIndex[BUCKETS];
 
   /// Of the pages and indexes. Only the thread that applies changes it.
-  private final AtomicLong bytes = new AtomicLong((long) BUCKETS * BUCKET_BYTES);
+  private final AtomicLong bytes = new AtomicLong(EMPTY_BYTES);
 
   private final AtomicIntegerArray filled = new AtomicIntegerArray(BUCKETS);
 

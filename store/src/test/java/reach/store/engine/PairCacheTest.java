@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +29,9 @@ import reach.store.PairBuffer;
 import reach.store.PairKeys;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.engine.state.Environment;
 import reach.store.engine.state.Limits;
+import reach.store.file.Disk;
 
 /// Reads through the caches must equal those that go round them, at any snapshot.
 class PairCacheTest {
@@ -113,6 +116,25 @@ class PairCacheTest {
         done.set(true);
       }
       readers.forEach(CompletableFuture::join);
+    }
+  }
+
+  @Test
+  void aCacheThatNobodyReadsGivesUpTheHeapThatItMayNoLongerHave() throws IOException {
+    int[] segment = {0};
+    var limits = new AtomicReference<>(new Limits(60_000, 1 << 20, 0, 1 << 20, 2048));
+    var environment = new Environment(Disk.REAL, new Random(1)::nextLong, () -> 0, limits::get);
+    try (Store store = LsmStore.open(dir, Stores.IDENTITY, environment)) {
+      store.apply(List.of(randomPairs(0, 2_000, HOUSEHOLDS, 1, false)));
+      try (SnapshotReader reader = store.read(store.applied())) {
+        reader.readLists(segment, 0, BUCKETS, new PairBuffer());
+        Stores.settle(store, 0);
+        assertThat(reader.cachedLists(segment)).isEqualTo(1);
+
+        limits.set(new Limits(10, 1 << 20, 0, 1 << 20, 2048));
+        Stores.settle(store, 0);
+        assertThat(reader.cachedLists(segment)).isZero();
+      }
     }
   }
 

@@ -138,6 +138,11 @@ final class BitmapCache {
   private synchronized void put(int segment, Entry entry) {
     Entry replaced = entries.put(segment, entry);
     ints += entry.ints - (replaced == null ? 0 : replaced.ints);
+    fit();
+  }
+
+  /// Drops the least recently used, down to its capacity.
+  synchronized void fit() {
     for (int limit = capacity.getAsInt(); ints > limit; ) {
       ints -= entries.pollFirstEntry().getValue().ints;
     }

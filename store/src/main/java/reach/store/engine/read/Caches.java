@@ -14,6 +14,13 @@ public record Caches(PairCache lists, PairCache rows, BitmapCache bitmaps) {
         new BitmapCache(() -> capacity.getAsInt() / 4));
   }
 
+  /// Their capacity falls as the tables grow, whether or not anyone reads them.
+  public void fit() {
+    lists.fit();
+    rows.fit();
+    bitmaps.fit();
+  }
+
   public void clear() {
     lists.clear();
     rows.clear();

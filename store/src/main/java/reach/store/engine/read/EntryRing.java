@@ -55,12 +55,15 @@ final class EntryRing {
     lapEnd = 0;
   }
 
-  /// Gives up its memory if it has far more than it may now have.
-  void limit(int capacity) {
-    if (ints.length / 2 > capacity) {
-      clear();
-      ints = IntArrays.EMPTY_ARRAY;
-    }
+  /// Whether its array is over an eighth longer than this.
+  boolean exceeds(int capacity) {
+    return ints.length - ints.length / 9 > capacity;
+  }
+
+  /// Drops every entry, and gives up its memory.
+  void release() {
+    clear();
+    ints = IntArrays.EMPTY_ARRAY;
   }
 
   int find(int key) {

@@ -130,6 +130,17 @@ final class PairCache {
     lock.unlockWrite(stamp);
   }
 
+  /// Gives up its memory if its capacity has fallen.
+  void fit() {
+    // A stale look at the ring only puts it off, and spares the readers a wait.
+    if (ring.exceeds(capacity.getAsInt())) {
+      long stamp = lock.writeLock();
+      ring.release();
+      dropAll();
+      lock.unlockWrite(stamp);
+    }
+  }
+
   private void dropAll() {
     ring.clear();
     cutLists.clear();
@@ -465,6 +476,7 @@ final class PairCache {
     if (memory.snapshot() <= through) {
       return;
     }
+    fit();
     int limit = capacity.getAsInt();
     long stamp = lock.writeLock();
     try {
@@ -472,7 +484,6 @@ final class PairCache {
         recent = memory.recent();
         double churn = (double) recent.records() / Math.max(1, memory.totals().pairs());
         slackShare = Math.clamp(2 * RECENTS_IN_A_LOG * churn, LEAST_SLACK_SHARE, MOST_SLACK_SHARE);
-        ring.limit(limit);
         if (recent.after() > through
             || recent.records() > limit
             || memory.snapshot() - origin > LONGEST_DISTANCE) {
