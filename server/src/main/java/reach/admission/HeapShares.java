@@ -20,7 +20,7 @@ public final class HeapShares {
 
   /// All requests, their answers and the work on them. With the default heap it holds the longest
   /// plan together with the most that a plan may work with. The tables of a shard role on the same
-  /// node come out of it, and so do the prices.
+  /// node come out of it, and so do the prices, and present sizes past their share.
   public static final MemoryPool REQUESTS =
       new MemoryPool(HeapShares::requestBytes, WorkLimit.MAX_BYTES);
 
@@ -28,10 +28,17 @@ public final class HeapShares {
   /// take 4 bytes for each segment.
   public static final long PINNED_SIZES_BYTES = HEAP_BYTES / 8;
 
+  private static final AtomicLong EXCESS_OF_SIZES = new AtomicLong();
+
   private HeapShares() {}
 
+  /// Notes what the present sizes take. Three of their pages fill a region of the collector.
+  public static void noteSizes(long bytes) {
+    EXCESS_OF_SIZES.set(Math.max(0, bytes / 3 * 4 - PINNED_SIZES_BYTES));
+  }
+
   static long requestBytes() {
-    return Math.max(
-        HEAP_BYTES / 8, MOST_REQUEST_BYTES - SharedHeap.tableBytes() - PRICE_BYTES.get());
+    long left = MOST_REQUEST_BYTES - SharedHeap.tableBytes() - PRICE_BYTES.get();
+    return Math.max(HEAP_BYTES / 8, left - EXCESS_OF_SIZES.get());
   }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import reach.admission.HeapShares;
 import reach.api.ReachRequest;
 import reach.api.Target;
 import reach.api.When;
@@ -69,6 +70,9 @@ final class Forwarder<Q, A> {
   /// seconds of cold handshakes and calls.
   static final int ASKED_WHILE_STARTING = 3;
 
+  /// A query is held as bytes, as text and as lists of IDs, and its answer may repeat those.
+  private static final int COPIES_OF_A_QUERY = 5;
+
   static final String COUNT = "solver.count";
 
   /// A ready gateway of any release refuses this count, where one that is starting replies with
@@ -118,9 +122,10 @@ final class Forwarder<Q, A> {
     routes.transport.serve(
         method,
         (message, deadline) -> {
-          Forwarded query = Versioned.read(message, Forwarded.class);
-          Q request = Json.MAPPER.readValue(query.request(), requestType);
-          try {
+          long bytes = (long) COPIES_OF_A_QUERY * message.length;
+          try (var _ = PeerRoom.reserve(method, Math.min(bytes, HeapShares.MOST_LIST_BYTES))) {
+            Forwarded query = Versioned.read(message, Forwarded.class);
+            Q request = Json.MAPPER.readValue(query.request(), requestType);
             return ready.getAsBoolean()
                 ? Versioned.write(resultOf(request, query.token(), deadline))
                 : new byte[0];

@@ -11,6 +11,7 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.admission.HeapShares;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -68,13 +69,25 @@ final class PeerSizes {
         });
   }
 
-  /// Packing a copy keeps the table itself free to advance.
   private byte[] packAndRelease(StandingSizes own) {
     try {
-      return own.copyForPeer().pack();
+      return pack(own);
     } finally {
       packing.release();
     }
+  }
+
+  /// Packing a copy keeps the table itself free to advance. With no room for one, it stands still.
+  private static byte[] pack(StandingSizes own) {
+    long bytes = 2L * own.readForPeer(sizes -> sizes.table().bytes());
+    if (bytes < HeapShares.REQUESTS.limitBytes() / 2) {
+      try (var _ = PeerRoom.reserve(METHOD, bytes)) {
+        return own.readForPeer(sizes -> new Sizes(sizes.snapshot(), sizes.table().copy())).pack();
+      } catch (Refusal noRoom) {
+        LOG.debug("the sizes are packed in place: {}", noRoom.detail());
+      }
+    }
+    return own.readForPeer(Sizes::pack);
   }
 
   /// Has other gateways wait for this one's count, or stop waiting. Repeat it as the count goes on.

@@ -1,6 +1,7 @@
 package reach.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +16,17 @@ import reach.store.engine.LsmStore;
 
 class HeapSharesTest {
   private static final int HOUSEHOLDS = 10_000;
+
+  @Test
+  void sizesThatOutgrowTheirShareComeOutOfTheRequestsShare() {
+    HeapShares.noteSizes(HeapShares.PINNED_SIZES_BYTES / 2);
+    long before = HeapShares.requestBytes();
+    HeapShares.noteSizes(HeapShares.PINNED_SIZES_BYTES * 3 / 2);
+    long taken = before - HeapShares.requestBytes();
+    HeapShares.noteSizes(0);
+
+    assertThat(taken).isCloseTo(HeapShares.PINNED_SIZES_BYTES, withinPercentage(1));
+  }
 
   @Test
   void theHouseholdsOfAShardRoleComeOutOfTheRequestsShare(@TempDir Path dir) throws IOException {

@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import reach.admission.HeapShares;
 import reach.api.ReachRequest;
 import reach.api.Target;
 import reach.api.When;
@@ -82,6 +83,32 @@ class ForwarderTest {
       assertThat(catchThrowableOfType(Refusal.class, ask::call)).isSameAs(full);
       hasRoom.set(true);
       await().ignoreExceptions().until(ask, "elsewhere"::equals);
+    }
+  }
+
+  @Test
+  void aQueryOfAnotherGatewayHoldsItsMemoryUntilItIsAnswered() {
+    try (var cluster = new GrowingCluster(2, 0)) {
+      String question = "x".repeat(1 << 20);
+      var both =
+          cluster.gateways().stream()
+              .map(cluster::routesOf)
+              .map(
+                  at ->
+                      new Forwarder<String, Long>(
+                          at,
+                          "query",
+                          Long.class,
+                          (_, _, _) -> HeapShares.REQUESTS.heldBytes(),
+                          () -> false))
+              .toList();
+      both.getLast().serve(String.class, () -> true);
+      Callable<Long> held =
+          () ->
+              both.getFirst()
+                  .answer(question, When.NOW, "", Deadline.after(Duration.ofSeconds(30)));
+
+      await().until(held, bytes -> bytes >= 3L * question.length());
     }
   }
 
