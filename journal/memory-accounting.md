@@ -2,7 +2,7 @@
 
 Valid loads and requests killed nodes ([households](bugs/tables-waste-the-collectors-regions.md), [requests](bugs/valid-requests-fill-heaps.md),
 [sizes](bugs/sizes-of-many-replicas-fill-a-heap.md)). So the code of every route was read for allocations that grow with segments, households or a request.
-*S* is the number of segment names, *H* a replica's households, and a *set* is up to *S*/8 bytes. The *rest* is the heap that the tables leave.
+*S* is the number of segment names, *H* a replica's households, and a *set* is up to *S*/8 bytes. The *rest* is the heap that the tables leave, and a gateway on the same node.
 
 ## Shard nodes
 
@@ -11,7 +11,7 @@ Valid loads and requests killed nodes ([households](bugs/tables-waste-the-collec
 | households' entries and indexes | 23 to 27 *H* | the limit of households; counted in `SharedHeap` |
 | the list of erased households | 4 to 6 each | counted there too; read as a stream |
 | a replica's sizes | 2 *S*, and 0.2 MB | an allowance, and then the limit of households |
-| memtables, recent changes, filters, cached lists, rows and merged changes | the rest | shares of it, which fall with it |
+| memtables, recent changes, filters, cached lists, rows, merged changes and blocks of the log | the rest | shares of it, which fall with it |
 | cached clauses | *H*/8 each | a 64th of the heap |
 | a question's sets of households | 6 *H*/8 on its arc | `QueryMemory` |
 | state for each household, in breakdowns, bills and races | 2 *H* | parts of a million households; `QueryMemory` |

@@ -7,7 +7,8 @@ that held both groups died of `OutOfMemoryError`. Repair gave a second group to 
 a third of a region of the collector loses a quarter of that region, and one of over a half takes a whole one. So the true cost swung between 23 and 48 bytes, with the
 count and the number of replicas. Repair went by the same limit.
 
-Three more figures were untrue. The segments' sizes were counted nowhere. The cache of merged changes was a share of the whole heap. The caches of lists and rows kept up
+More figures were untrue. The segments' sizes were counted nowhere, nor were those of a gateway on the same node. The caches of merged changes and of the log's
+blocks were shares of the whole heap. The caches of lists and rows kept up
 to twice their share when that fell, and all of it if nobody read them.
 
 **Fix.**

@@ -11,6 +11,8 @@ public final class HeapShares {
   /// The limit of [#REQUESTS] while nothing else comes out of it.
   private static final long MOST_REQUEST_BYTES = HEAP_BYTES / 16 * 10;
 
+  private static final long LEAST_REQUEST_BYTES = HEAP_BYTES / 8;
+
   /// The most that one request's lists may take. It leaves room for looking them up.
   public static final long MOST_LIST_BYTES =
       Math.max(HEAP_BYTES / 8, MOST_REQUEST_BYTES - (80 << 20));
@@ -34,11 +36,13 @@ public final class HeapShares {
 
   /// Notes what the present sizes take. Three of their pages fill a region of the collector.
   public static void noteSizes(long bytes) {
-    EXCESS_OF_SIZES.set(Math.max(0, bytes / 3 * 4 - PINNED_SIZES_BYTES));
+    long taken = bytes / 3 * 4;
+    EXCESS_OF_SIZES.set(Math.max(0, taken - PINNED_SIZES_BYTES));
+    SharedHeap.noteGateway(taken + LEAST_REQUEST_BYTES);
   }
 
   static long requestBytes() {
     long left = MOST_REQUEST_BYTES - SharedHeap.tableBytes() - PRICE_BYTES.get();
-    return Math.max(HEAP_BYTES / 8, left - EXCESS_OF_SIZES.get());
+    return Math.max(LEAST_REQUEST_BYTES, left - EXCESS_OF_SIZES.get());
   }
 }

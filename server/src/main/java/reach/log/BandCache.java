@@ -2,23 +2,23 @@ package reach.log;
 
 import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
-import reach.io.NodeHeap;
 import reach.manifest.BlockId;
+import reach.store.engine.state.SharedHeap;
 
 /// The bands that a log node has lately fetched or is fetching. The oldest are dropped first.
 final class BandCache {
-  static final long MAX_BYTES = Math.min(128 << 20, NodeHeap.sharedBytes() / 10);
   private static final int SLICE_OVERHEAD_BYTES = 64;
 
   record Key(BlockId block, Bands bands, int band) {}
 
   private final LinkedHashMap<Key, CompletableFuture<BlockParts>> bands = new LinkedHashMap<>();
   private final LinkedHashMap<Key, Long> sizes = new LinkedHashMap<>();
-  private final long maxBytes;
+  private final int divisor;
   private long bytes;
 
-  BandCache(long maxBytes) {
-    this.maxBytes = maxBytes;
+  /// @param divisor it takes one part in this many of a whole cache's heap
+  BandCache(int divisor) {
+    this.divisor = divisor;
   }
 
   /// A band's slices, now or later.
@@ -40,6 +40,7 @@ final class BandCache {
       sizes.put(key, size);
       bytes += size;
     }
+    long maxBytes = Math.min(128 << 20, SharedHeap.restBytes() / 10) / divisor;
     while (bytes > maxBytes) {
       var oldest = sizes.pollFirstEntry();
       bands.remove(oldest.getKey());

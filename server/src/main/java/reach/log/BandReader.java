@@ -33,7 +33,7 @@ final class BandReader {
     this.host = host;
     this.files = files;
     this.fetcher = fetcher;
-    cache = new BandCache(BandCache.MAX_BYTES / divisor);
+    cache = new BandCache(divisor);
     fetchThreads = host.scheduler().pool(name, FETCHERS / divisor);
   }
 

@@ -3,16 +3,15 @@ package reach.log;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import reach.change.Resharding;
-import reach.io.NodeHeap;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.sketch.Sharding;
+import reach.store.engine.state.SharedHeap;
 
 /// Reads this node's blocks for any set of groups. One that was not [sliced][BlockSlicing] for the
 /// set is decoded and cut again, which is slow: it is from before the set or from below format
 /// level 10, or has details.
 final class BlockCutter {
-  private static final long MAX_BYTES = Math.min(64 << 20, NodeHeap.sharedBytes() / 20);
   private static final int SLICE_OVERHEAD_BYTES = 32;
 
   private record Key(BlockId block, int groups) {}
@@ -49,7 +48,8 @@ final class BlockCutter {
       BlockParts stored = files.parts(block);
       var sharding = new Sharding(founding.shards(), groups);
       cut = new BlockParts(stored.shared(), Resharding.of(stored.slices(), sharding));
-      while (!recent.isEmpty() && bytes + sizeOf(cut) > MAX_BYTES) {
+      long maxBytes = Math.min(64 << 20, SharedHeap.restBytes() / 20);
+      while (!recent.isEmpty() && bytes + sizeOf(cut) > maxBytes) {
         bytes -= sizeOf(recent.pollFirstEntry().getValue());
       }
       recent.put(key, cut);

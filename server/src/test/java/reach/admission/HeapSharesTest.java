@@ -13,6 +13,7 @@ import reach.sketch.Household;
 import reach.sketch.Sharding;
 import reach.store.Store;
 import reach.store.engine.LsmStore;
+import reach.store.engine.state.SharedHeap;
 
 class HeapSharesTest {
   private static final int HOUSEHOLDS = 10_000;
@@ -26,6 +27,17 @@ class HeapSharesTest {
     HeapShares.noteSizes(0);
 
     assertThat(taken).isCloseTo(HeapShares.PINNED_SIZES_BYTES, withinPercentage(1));
+  }
+
+  @Test
+  void aGatewaysSizesComeOutOfWhatAShardRoleCaches() {
+    HeapShares.noteSizes(0);
+    long before = SharedHeap.restBytes();
+    HeapShares.noteSizes(2 * HeapShares.PINNED_SIZES_BYTES);
+    long taken = before - SharedHeap.restBytes();
+    HeapShares.noteSizes(0);
+
+    assertThat(taken).isGreaterThan(2 * HeapShares.PINNED_SIZES_BYTES);
   }
 
   @Test

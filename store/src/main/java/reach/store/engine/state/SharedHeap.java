@@ -22,7 +22,14 @@ public final class SharedHeap {
 
   private static final AtomicLong TABLE_BYTES = new AtomicLong();
 
+  private static volatile long gatewayBytes;
+
   private SharedHeap() {}
+
+  /// Notes what a gateway in this process must have, however full the stores are.
+  public static void noteGateway(long bytes) {
+    gatewayBytes = bytes;
+  }
 
   public static void add(Tables tables) {
     OPEN.put(tables, 0L);
@@ -48,7 +55,7 @@ public final class SharedHeap {
   /// What memtables, filters, caches and queries take their shares of.
   public static long restBytes() {
     long step = HEAP_BYTES / STEPS;
-    return HEAP_BYTES - Math.min(STEPS - 1, tableBytes() / step) * step;
+    return HEAP_BYTES - Math.min(STEPS - 1, (tableBytes() + gatewayBytes) / step) * step;
   }
 
   static Limits limitsOfAStore() {
