@@ -40,12 +40,15 @@ final class RecentSteps {
   /// Some segments' sizes at a snapshot that the table has reached. Empty if it is too old, or a
   /// segment is too large for the table to count.
   Optional<long[]> sizesAt(long snapshot, int[] segments, SizeTable table) {
+    if (snapshot < oldestSnapshot) {
+      return Optional.empty();
+    }
     var sizes =
         new Int2IntOpenHashMap(
             segments,
             Arrays.stream(segments).map(table::sizeOf).toArray(),
             Hash.VERY_FAST_LOAD_FACTOR);
-    if (snapshot < oldestSnapshot || sizes.containsValue(Integer.MAX_VALUE)) {
+    if (sizes.containsValue(Integer.MAX_VALUE)) {
       return Optional.empty();
     }
     Tally.Visitor undo =

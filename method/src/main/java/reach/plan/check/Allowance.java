@@ -27,25 +27,33 @@ public final class Allowance {
 
   private final Context context;
   private final double limit;
+  private final boolean isRaised;
   private double spent;
 
   public Allowance(Context context) {
-    this(context, LIMIT * (double) context.budgets.trialPairs());
+    this(context, LIMIT * (double) context.budgets.trialPairs(), /* isRaised= */ false);
   }
 
-  private Allowance(Context context, double limit) {
+  private Allowance(Context context, double limit, boolean isRaised) {
     this.context = context;
     this.limit = limit;
+    this.isRaised = isRaised;
   }
 
   /// See [#MOST_COST].
   static Allowance raised(Context context) {
-    return new Allowance(context, MOST_COST * context.budgets.cheapPairs());
+    return new Allowance(context, MOST_COST * context.budgets.cheapPairs(), /* isRaised= */ true);
   }
 
   /// What fetching some columns costs.
   public static double costOfColumns(double pairs, int columns) {
     return pairs + Race.LIST_COST * columns;
+  }
+
+  /// See [Roster#cost]. A plan with a raised allowance has no cheaper way on, so the size of its
+  /// pool does not stop it.
+  double costOfRoster(long cutoff) {
+    return isRaised ? 0 : Roster.cost(context.problem.pool(), cutoff);
   }
 
   /// @param costOfSums for all that a plan covers

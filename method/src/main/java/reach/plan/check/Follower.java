@@ -95,7 +95,7 @@ public final class Follower {
     long cutoff = cutoffOf(problem, plan);
     double reach = (double) ownReach(problem, plan);
     double least = Roster.leastLists(problem.pool(), cutoff);
-    allowance.spend(Roster.cost(problem, cutoff));
+    allowance.spend(allowance.costOfRoster(cutoff));
     if (!plan.counts().exact()) {
       allowance.spend(Math.min(rows.cost(reach), sizeOf(context, plan.picks())));
     }
@@ -136,7 +136,7 @@ public final class Follower {
     var rows = new Gains.Rows(context.problem.guessHouseholds(), degree);
     long cutoff = cutoffOf(context.problem, plan);
     Allowance allowance = Allowance.raised(context);
-    allowance.spend(Roster.cost(context.problem, cutoff));
+    allowance.spend(Roster.guessRanking(context.problem.pool(), cutoff));
     return new Follower(context, plan, rows, allowance)
         .follow(Roster.of(context, cutoff, rows), share);
   }
@@ -149,8 +149,8 @@ public final class Follower {
     var rows = new Gains.Rows(problem.guessHouseholds(), draft.list().degree());
     long included = Arrays.stream(draft.covers(), 0, problem.include().length).sum();
     double reach = (double) (draft.covered() - included) / rate;
-    return Roster.cost(problem, cutoff)
-        + costOfLegs(problem, rows, reach, Roster.mostLists(problem.pool(), cutoff))
+    return Roster.guessRanking(problem.pool(), cutoff)
+        + costOfLegs(problem, rows, reach, Roster.guessLists(problem.pool(), cutoff))
         + Race.costOfTarget(context);
   }
 
@@ -164,8 +164,8 @@ public final class Follower {
   }
 
   private static double costToOpen(Problem problem, Gains.Rows rows, long cutoff) {
-    return Roster.cost(problem, cutoff)
-        + Gains.costToOpen(problem, rows, Roster.mostLists(problem.pool(), cutoff));
+    return Roster.guessRanking(problem.pool(), cutoff)
+        + Gains.costToOpen(problem, rows, Roster.guessLists(problem.pool(), cutoff));
   }
 
   private static long ownReach(Problem problem, Outcome plan) {
@@ -249,8 +249,8 @@ public final class Follower {
       } else {
         double lower = gains.size() == 0 ? LOWER_CUTOFF / 2 : LOWER_CUTOFF;
         cutoff = Math.max(0, (long) (lower * (double) cutoff) - FEW_HOUSEHOLDS);
-        if (!allowance.affords(
-            costToOpen(problem, rows, cutoff) + gains.costToCover((double) sum(taken)))) {
+        double opening = costToOpen(problem, rows, cutoff) + allowance.costOfRoster(cutoff);
+        if (!allowance.affords(opening + gains.costToCover((double) sum(taken)))) {
           return best();
         }
         gains = new Gains(context, open(), Roster.of(context, cutoff, rows), rows, new int[0]);

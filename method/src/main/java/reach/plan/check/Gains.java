@@ -73,9 +73,9 @@ final class Gains {
     segments = roster.segments();
     boolean narrow = 2 * problem.targetBound() < (double) problem.population();
     double sprint = (narrow ? LAST_SPRINT_OF_FEW : 1) * lastSprint(context);
-    boolean few = roster.hasSizes(problem.pool()) && roster.lists() <= sprint;
+    boolean few = roster.hasSizes() && roster.lists() <= sprint;
     if (few || startsFromSizes(problem)) {
-      gains = roster.knownSizes(context, sums);
+      gains = roster.sizes();
       dropPoor();
       if (!few && !open.isEveryone()) {
         cover(Audience.EVERYONE.within(open.noneOf()), closedHouseholds(problem));

@@ -2,11 +2,10 @@ package reach.plan.check;
 
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import reach.plan.Candidates;
 import reach.plan.Context;
 import reach.plan.Memory;
-import reach.plan.Problem;
+import reach.plan.SizeTable;
 
 /// The candidates that may add more than a cutoff, before any gain is counted. Costs are in pairs.
 ///
@@ -21,51 +20,79 @@ record Roster(long cutoff, int[] segments, int[] sizes, double lists) {
   /// More would not fit a plan's memory beside a sprint.
   private static final int MOST_LISTED = 12_000_000;
 
-  /// Where the pool has not noted every size that matters, it reads them all if they may rule out a
-  /// tail of small segments, whose lists would cost more than the target's rows.
+  /// Going through the whole pool costs this much for each candidate, as every group looks it up.
+  private static final double LOOK_UP_COST = 150;
+
+  /// By the sizes that the pool has noted, if those reach down to the cutoff. Otherwise it reads
+  /// them all, if that may rule out a tail whose lists would cost more than the target's rows.
   static Roster of(Context context, long cutoff, Gains.Rows rows) {
     Candidates pool = context.problem.pool();
+    if (isNoted(pool, cutoff)) {
+      return sized(context, cutoff, pool.reserves());
+    }
     boolean fromSizes = Gains.startsFromSizes(context.problem);
-    Optional<int[]> named =
-        pool.largerThan((double) cutoff)
-            .or(() -> fromSizes ? Optional.empty() : SampledContenders.above(context, cutoff));
-    long count = named.map(some -> (long) some.length).orElse(pool.count());
+    Optional<int[]> shown = fromSizes ? Optional.empty() : SampledContenders.above(context, cutoff);
+    long count = shown.map(some -> (long) some.length).orElse(pool.count());
     context.memory.hold(Memory.Use.RACE, BYTES_EACH * count);
-    if (named.isPresent()) {
-      return new Roster(cutoff, named.get(), new int[0], costOfLists(pool, named.get()));
+    if (shown.isPresent()) {
+      return new Roster(cutoff, shown.get(), new int[0], costOfLists(pool, shown.get()));
     }
     int[] all = pool.all().toArray();
-    double bySizes = cost(context.problem, cutoff) + leastLists(pool, cutoff);
+    double bySizes = cost(pool, cutoff) + leastLists(pool, cutoff);
     if (!fromSizes && rows.inPages(context, all.length).cost() < bySizes) {
       return new Roster(cutoff, all, new int[0], Race.costOfLists(pool));
     }
     int[] sizes =
         new Sums(context, rows.degree()).inPages(all, some -> context.source.sizes(some).get());
-    int[] places = IntStream.range(0, all.length).filter(at -> sizes[at] > cutoff).toArray();
-    int[] large = Arrays.stream(places).map(at -> sizes[at]).toArray();
-    double pairs = (double) Arrays.stream(large).asLongStream().sum();
-    return new Roster(
-        cutoff,
-        Arrays.stream(places).map(at -> all[at]).toArray(),
-        large,
-        Allowance.costOfColumns(pairs, large.length));
+    return sized(context, cutoff, new SizeTable.Leaders(all, sizes, 0));
+  }
+
+  private static Roster sized(Context context, long cutoff, SizeTable.Leaders among) {
+    SizeTable.Leaders large = above(among, cutoff);
+    context.memory.hold(Memory.Use.RACE, (long) BYTES_EACH * large.segments().length);
+    return new Roster(cutoff, large.segments(), large.sizes(), costOfLists(large));
+  }
+
+  private static boolean isNoted(Candidates pool, long cutoff) {
+    return cutoff >= Candidates.bound(pool.reserves().cutoff());
+  }
+
+  /// A size that the table stopped counting at stays, whatever the cutoff.
+  private static SizeTable.Leaders above(SizeTable.Leaders among, long cutoff) {
+    return among.above((int) Math.min(cutoff, Integer.MAX_VALUE - 1));
   }
 
   /// What [#of] costs.
-  static double cost(Problem problem, long cutoff) {
-    Candidates pool = problem.pool();
-    long count = pool.largerThan((double) cutoff).map(s -> (long) s.length).orElse(pool.count());
-    return count > MOST_LISTED ? Double.POSITIVE_INFINITY : Sums.CONTENDER_COST * (double) count;
+  static double cost(Candidates pool, long cutoff) {
+    if (isNoted(pool, cutoff)) {
+      return 0;
+    }
+    return pool.count() > MOST_LISTED
+        ? Double.POSITIVE_INFINITY
+        : LOOK_UP_COST * (double) pool.count();
   }
 
   /// The least that [#lists] can be, by the sizes that the pool has noted.
   static double leastLists(Candidates pool, long cutoff) {
-    return costOfLists(pool, pool.notedLargerThan((double) cutoff));
+    return costOfLists(above(pool.reserves(), cutoff));
   }
 
-  /// The most that it can be.
-  static double mostLists(Candidates pool, long cutoff) {
-    return cutoff < pool.cutoff() ? Race.costOfLists(pool) : leastLists(pool, cutoff);
+  /// A guess from the pool's leaders alone at what ranking the contenders costs.
+  static double guessRanking(Candidates pool, long cutoff) {
+    long count = pool.largerThan((double) cutoff).map(s -> (long) s.length).orElse(pool.count());
+    return count > MOST_LISTED ? Double.POSITIVE_INFINITY : Sums.CONTENDER_COST * (double) count;
+  }
+
+  /// The same at [#lists].
+  static double guessLists(Candidates pool, long cutoff) {
+    return pool.largerThan((double) cutoff)
+        .map(some -> costOfLists(pool, some))
+        .orElseGet(() -> Race.costOfLists(pool));
+  }
+
+  private static double costOfLists(SizeTable.Leaders some) {
+    double pairs = (double) Arrays.stream(some.sizes()).mapToLong(Candidates::bound).sum();
+    return Allowance.costOfColumns(pairs, some.sizes().length);
   }
 
   private static double costOfLists(Candidates pool, int[] some) {
@@ -73,12 +100,7 @@ record Roster(long cutoff, int[] segments, int[] sizes, double lists) {
     return Allowance.costOfColumns(pairs, some.length);
   }
 
-  /// Whether [#knownSizes] need not read much.
-  boolean hasSizes(Candidates pool) {
-    return sizes.length == segments.length || cutoff >= pool.cutoff();
-  }
-
-  int[] knownSizes(Context context, Sums sums) {
-    return sizes.length == segments.length ? sizes : sums.inPages(segments, context::sizes);
+  boolean hasSizes() {
+    return sizes.length == segments.length;
   }
 }

@@ -1,10 +1,10 @@
 /// Tests a finished plan against the largest segments and against exact greedy, and says what is
-/// proved of it. [reach.plan.check.Guard] has the challenge and the race.
+/// proved of it. Every plan leaves by [reach.plan.check.Exit], and [reach.plan.check.Guard] has the
+/// checks of one without prices.
 ///
-/// A plan stands if its dual bound is within 1.5% of it. That bound covers only its list, and so
-/// proves nothing. A plan with no lead against it follows greedy if ties cost its picks 4% of the
-/// reach, and one count of the contenders reads under 30M pairs, or all of it should cost under
-/// 120M in a pool of like segments. These limits grow with `sketch_pairs`.
+/// A plan is bounded if its dual bound is within 1.5% of it, or within what its count, chance and
+/// its doubt leave of the 5%. That bound covers only its list, and so proves nothing. Any other
+/// plan follows greedy, if that fits [reach.plan.check.Allowance], and is searched if not.
 ///
 /// The quality floor is the least that the picks reach, over the lowest of three ceilings: the sum
 /// of the `k` largest sizes, the target's size, and what some of the plan's steps cover plus the
