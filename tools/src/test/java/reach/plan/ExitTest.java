@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.PlanRequest;
 import reach.study.Lab;
@@ -54,6 +55,26 @@ class ExitTest {
     expectThePromise(budgets, HardCatalog.from(6).noneOf("customers"));
   }
 
+  /// No two look-alikes overlap much, so the list leaves no room. The counties are a little
+  /// smaller, but have no customers. With these seeds a screen finds too few of them to go on.
+  @Test
+  void boundOnTheListAllowsForAnUnluckyScreen() throws IOException {
+    int[] homes = HardCatalog.addUnrelated(data, 600_000, 10_000, 800);
+    data.add("customers", Arrays.copyOf(homes, 96_000));
+    for (int county = 0, from = 96_000; county < 6; county++, from += 800) {
+      data.add("m/county/" + county, Arrays.copyOfRange(homes, from, from + 799));
+    }
+    PlanRequest request = HardCatalog.from(6).noneOf("customers").request();
+
+    try (Lab lab = new Lab(data.source(), dir)) {
+      for (long seed : new long[] {63, 84, 100}) {
+        assertThat(lab.score(request, Ask.seeded(seed)).quality())
+            .as("quality at seed %d", seed)
+            .isGreaterThanOrEqualTo(0.95);
+      }
+    }
+  }
+
   @Test
   void smallIncludedSegmentsDoNotCancelTheFollower() throws IOException {
     addFamily(/* tiny= */ 70_000);
@@ -63,10 +84,11 @@ class ExitTest {
     expectThePromise(USUAL, HardCatalog.from(69).including(included));
   }
 
-  /// The pool has not noted the crowd's sizes. Looking up every list would pass the limit of 64M
-  /// pairs, and so would the rows of the target, most of which only the tail holds.
-  @Test
-  void norDoesATailOfTinySegments() throws IOException {
+  /// The crowd is not among the pool's leaders, and the second pool has not noted its sizes at all.
+  /// Looking up every list would pass the limit, and so would the target's rows.
+  @ParameterizedTest(name = "huge from {0}")
+  @CsvSource({"24000, 4000000", "16000, 7000000"})
+  void norDoesATailOfTinySegments(int hugePool, long trialPairs) throws IOException {
     int[] homes = addFamily(/* tiny= */ 200_000);
     data.add("nation", homes, data.fresh(900_000));
     var budgets =
@@ -79,8 +101,8 @@ class ExitTest {
             1_800_000,
             3_000_000,
             2_000,
-            20_000,
-            4_000_000);
+            hugePool,
+            trialPairs);
 
     expectThePromise(budgets, HardCatalog.from(60).allOf("nation"));
   }

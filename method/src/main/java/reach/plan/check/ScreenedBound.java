@@ -16,11 +16,13 @@ final class ScreenedBound {
   /// From the sizes or from the draft's steps. It reads nothing.
   ///
   /// @param deviation of the count that it will be compared with
-  static double of(Context context, Draft draft, double deviation) {
+  /// @param doubt the share that unlisted segments may add
+  static double of(Context context, Draft draft, double deviation, double doubt) {
     Problem problem = context.problem;
     double sizes = (double) Arrays.stream(context.sizes(problem.largest())).sum();
     double rate = draft.sample().rate();
-    double steps = Math.min(mostValue(draft, problem.slots()), draft.sample().households()) / rate;
+    double steps =
+        Math.min(mostValue(draft, problem.slots(), doubt), draft.sample().households()) / rate;
     double noise = Math.hypot(Math.sqrt(steps * (1 - rate) / rate), deviation);
     double certain = Math.min(sizes, context.ceiling.greedy()) + DEVIATIONS * deviation;
     return Math.max(1, Math.min(certain, steps + DEVIATIONS * noise));
@@ -28,13 +30,13 @@ final class ScreenedBound {
 
   /// The most that any `count` segments cover of the sample. After any step, none of them adds more
   /// than the next pick did, but for the doubt.
-  private static double mostValue(Draft draft, int count) {
+  private static double mostValue(Draft draft, int count, double doubt) {
     double before = (double) draft.sample().fixedCovered();
     double most = Double.POSITIVE_INFINITY;
     for (int step = 0; step < draft.slots() && step <= draft.steps().size(); step++) {
       most = Math.min(most, before + (double) count * draft.gain(step));
       before += draft.gain(step);
     }
-    return most + Doubt.tolerance(draft) * draft.value() * count / draft.slots();
+    return most + Math.max(doubt, Doubt.tolerance(draft)) * draft.value() * count / draft.slots();
   }
 }

@@ -11,8 +11,10 @@ import reach.sketch.Marked;
 ///
 /// @param noise by choosing on a sample
 /// @param outside by leaving segments off its list
+/// @param atWorst the same if a screen was unlucky. It draws no sketch, but limits what a bound on
+///   the list is worth.
 /// @param tolerance the draft is counted once the sum is no more than this
-public record Doubt(double noise, double outside, double tolerance) {
+public record Doubt(double noise, double outside, double atWorst, double tolerance) {
   /// The tolerance for one pick, and for [#MANY] or more. The rest of the promised 5% is for ties,
   /// and for the error in the estimate, which many picks average out.
   private static final double LEAST_TOLERANCE = 0.01;
@@ -37,19 +39,24 @@ public record Doubt(double noise, double outside, double tolerance) {
   /// @param thin whether its sample is too small to be the last
   public static Doubt of(Context context, Draft draft, Field field, boolean thin) {
     double bound = bound(context, draft, field);
-    double outside =
-        switch (field) {
-          case Field.Largest _, Field.Rows _ -> bound;
-          case Field.Settled settled ->
-              settled.unread().loss(draft) + settled.lost() + fall(settled, draft);
-          case Field.Screened _ ->
-              bound <= tolerance(draft) / 4 ? bound : Unread.of(context, draft, field).loss(draft);
-        };
+    double outside = bound;
+    double atWorst = 0;
+    if (field instanceof Field.Settled settled) {
+      outside = settled.unread().loss(draft) + settled.lost() + fall(settled, draft);
+      atWorst = settled.unread().atWorst(draft);
+    } else if (field instanceof Field.Screened && bound > tolerance(draft) / 4) {
+      Unread unread = Unread.of(context, draft, field);
+      outside = unread.loss(draft);
+      atWorst = unread.atWorst(draft);
+    }
     // Greedy may well reach every household whose row was capped.
     double most = field instanceof Field.Rows ? bound : Unread.OF_A_BOUND * bound;
     double loss = Math.min(most, outside);
     return new Doubt(
-        noise(draft, field, !thin && loss <= tolerance(draft)), loss, tolerance(draft));
+        noise(draft, field, !thin && loss <= tolerance(draft)),
+        loss,
+        Math.max(loss, atWorst),
+        tolerance(draft));
   }
 
   public static double tolerance(Draft draft) {
@@ -59,11 +66,11 @@ public record Doubt(double noise, double outside, double tolerance) {
 
   /// With the noise that a count has shown.
   public Doubt withNoise(double shown) {
-    return new Doubt(shown, outside, tolerance);
+    return new Doubt(shown, outside, atWorst, tolerance);
   }
 
   public Doubt withOutside(double shown) {
-    return new Doubt(noise, shown, tolerance);
+    return new Doubt(noise, shown, atWorst, tolerance);
   }
 
   public boolean isSmall() {

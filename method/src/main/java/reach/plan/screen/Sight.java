@@ -1,5 +1,6 @@
 package reach.plan.screen;
 
+import java.util.Arrays;
 import reach.plan.pick.Draft;
 
 /// What a look at the pool could see. It works with the roots of gains, whose noise is the same for
@@ -21,6 +22,15 @@ public record Sight(int[] ends, double[] keeps, double[] cuts) {
 
   /// A rival shows this many deviations too seldom about once in a thousand looks.
   private static final double UNLUCKY = 3;
+
+  /// A look misses several rivals that lead by much, or many that lead by little, this seldom.
+  private static final double RARELY = 0.002;
+
+  /// Those are tried with gains from so many deviations under the cut to as many over it. The
+  /// number that it found may be as far out.
+  private static final double SPAN = 2;
+
+  private static final double STRIDE = 0.25;
 
   /// By how much chance can lower a gain's root, when this share of the households is read.
   static double badLuck(double keep) {
@@ -46,6 +56,29 @@ public record Sight(int[] ends, double[] keeps, double[] cuts) {
       }
     }
     return sum / draft.value();
+  }
+
+  /// The most of a draft's reach that rivals of any one gain would add, if it was unlucky with
+  /// them. It may have missed a few outright, and more for each that it found.
+  ///
+  /// @param sizes see [Unread#sizes]
+  /// @param gained the share that its suspects added
+  double mostHidden(Draft draft, double[] sizes, double gained) {
+    int last = keeps.length - 1;
+    double most = 0;
+    double largest = (Math.sqrt(sizes[0]) - cuts[last]) * perRoot(keeps[last]);
+    for (double over = Math.clamp(largest, -SPAN, SPAN); over >= -SPAN; over -= STRIDE) {
+      double root = Math.max(0, cuts[last] + over / perRoot(keeps[last]));
+      double odds = StrictMath.exp(-LOGISTIC * over);
+      double[] gains = Arrays.stream(sizes).map(size -> Math.min(size, root * root)).toArray();
+      double all = Unread.excess(gains, draft) / draft.value();
+      double missed = StrictMath.log(RARELY) / StrictMath.log(odds / (1 + odds));
+      Arrays.fill(gains, (int) Math.min(missed, gains.length), gains.length, 0);
+      double outright = Unread.excess(gains, draft) / draft.value();
+      double usuallyFound = gained + SPAN * Math.sqrt(gained * all / draft.slots());
+      most = Math.max(most, Math.min(all, outright + usuallyFound * odds));
+    }
+    return most;
   }
 
   /// The share of a draft's reach that one unlucky segment would add, which it did not name. A

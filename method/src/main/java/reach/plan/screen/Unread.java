@@ -19,6 +19,7 @@ import reach.plan.pick.Shortlist;
 ///   was no screen
 /// @param blind the share that it may have missed for seeing too little
 /// @param besides the share that it could not look at
+/// @param gained the share that its suspects added
 /// @param screenedReach see [Field.Screened]
 /// @param sight of the screen, or null if there was none
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
@@ -27,6 +28,7 @@ public record Unread(
     double missed,
     double blind,
     double besides,
+    double gained,
     double screenedReach,
     @Nullable Sight sight) {
   /// The estimates are of what screens miss as a rule. Among a few picks one miss can break the
@@ -79,13 +81,19 @@ public record Unread(
     double[] sizes = sizes(context, draft, field);
     return field instanceof Field.Screened screen
         ? afterScreen(sizes, screen, draft)
-        : new Unread(sizes, Double.POSITIVE_INFINITY, 0, 0, 0, null);
+        : new Unread(sizes, Double.POSITIVE_INFINITY, 0, 0, 0, 0, null);
   }
 
   /// After a screen whose suspects would add too little to a draft to be read.
   public static Unread cleared(Context context, Draft draft, Screen.Found found) {
     return new Unread(
-        sizes(context, draft, Double.MAX_VALUE), found.loss(), 0, 0, draft.reach(), found.sight());
+        sizes(context, draft, Double.MAX_VALUE),
+        found.loss(),
+        0,
+        0,
+        0,
+        draft.reach(),
+        found.sight());
   }
 
   /// The share of a draft's reach that they would add.
@@ -101,6 +109,13 @@ public record Unread(
   public double risk(Draft draft) {
     double most = sight == null ? 0 : sight.mostMissed(draft, sizes[0]);
     return most > MOST_BY_ONE ? most : 0;
+  }
+
+  /// See [Sight#mostHidden]. Without a screen only sizes are left, and [#loss] has those.
+  double atWorst(Draft draft) {
+    return sight == null
+        ? 0
+        : Math.min(bound(sizes, draft), sight.mostHidden(draft, sizes, gained));
   }
 
   /// The most of a draft's reach that segments of these sizes could add: what is uncovered, or what
@@ -160,7 +175,8 @@ public record Unread(
                 + (lead + UNSEEN_BY_ONE / draft.slots()) * ofAll);
     double drift = DRIFT + (draft.slots() > 1 ? DRIFT_OF_FEW / draft.slots() : 0);
     double besides = Math.min(drift * gained, reopened(earlier, draft)) + screen.hidden();
-    return new Unread(sizes, TAIL * found, blind, besides, screen.screenedReach(), screen.sight());
+    return new Unread(
+        sizes, TAIL * found, blind, besides, gained, screen.screenedReach(), screen.sight());
   }
 
   /// The most that a screened draft's picks can have hidden of a later draft's rivals.
