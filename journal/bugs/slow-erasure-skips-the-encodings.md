@@ -16,4 +16,4 @@ So does a sound list of addresses for a cluster that has digests too, unless `--
 
 **Tests.** `CommandsTest.anErasureThatTheShardsWereSlowToCountStillHasItsEncodingChecked` and the one after it.
 
-**Since 0.9.0** an erasure [covers every encoding](../digest-forms.md), so that check and its tests are gone. A list whose form looks foreign is sent again with `repeats`, which counts the pairs from before the first erasure, so slow shards still give the true verdict. If they never answer, a right list of addresses and a wrong one are alike, and it warns and exits with 0 (`aListOfAddressesIsJudgedByACountThatComesLate`, `anUncountedErasureOfAddressesSucceedsWhereTheClusterHasDigestsToo`).
+**Since 0.9.0** an erasure [covers every encoding](../digest-forms.md), so that check and its tests are gone. A list whose form looks foreign is sent again with `repeats`, which counts the pairs from before the first erasure, so slow shards still give the true verdict. If they never answer, it [exits with 1](changed-ids-counted-twice-and-were-not-erased.md) (`aListOfAddressesIsJudgedByACountThatComesLate`).

@@ -61,7 +61,10 @@ public final class IdRules {
             + "|\\d\\d?-(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)"
             + "|#(?:N/A|[A-Z/0]+[!?]|##+)"),
     RULE_LINE("looks like a line drawn under a header", ":?-[-+]+:?|==+"),
-    /// [IdRules#inHousehold] finds it, since a segment may be named so.
+    MASK("looks masked", "(?!)", ".*[*\\u2022\\u25CF\\u2588]{2}.*"),
+    /// [IdRules#inHousehold] finds this and the next two, since a segment may be named so.
+    ESCAPED("is a digest or an address with escapes, such as %2B, \\/ or a space for +", "(?!)"),
+    ENCODED_DIGITS("encodes a digest's hexadecimal digits, and not its bytes", "(?!)"),
     CHECKSUM_LINE(
         "is a whole line of a program such as sha256sum, and not its digest alone", "(?!)");
 
@@ -126,6 +129,10 @@ public final class IdRules {
     if (isOrdinary(bytes, from, length)) {
       return null;
     }
+    return byRules(bytes, from, length, isSegment);
+  }
+
+  private @Nullable Artifact byRules(byte[] bytes, int from, int length, boolean isSegment) {
     String id = new String(bytes, from, length, UTF_8);
     Artifact found = isSegment && allowedSegments.contains(id) ? null : in(id, isSegment);
     return found == Artifact.PADDING && allowsPadding ? null : found;
@@ -133,12 +140,41 @@ public final class IdRules {
 
   /// The same for a household's ID.
   public @Nullable Artifact inHousehold(byte[] bytes, int from, int length) {
+    if (Recodings.encodesDigits(bytes, from, length)) {
+      return Artifact.ENCODED_DIGITS;
+    }
     if (digestCase(bytes, from, length) != 0) {
       return null;
     }
-    return isChecksumLine(bytes, from, length)
-        ? Artifact.CHECKSUM_LINE
+    if (!hasSign(bytes, from, from + length)) {
+      return inAny(bytes, from, length, /* isSegment= */ false);
+    }
+    if (isChecksumLine(bytes, from, length)) {
+      return Artifact.CHECKSUM_LINE;
+    }
+    String id = new String(bytes, from, length, UTF_8);
+    if (Recodings.isEscaped(id)) {
+      return Artifact.ESCAPED;
+    }
+    return id.contains("**")
+        ? byRules(bytes, from, length, /* isSegment= */ false)
         : inAny(bytes, from, length, /* isSegment= */ false);
+  }
+
+  /// Whether it may have a space, a star, or the start of an escape.
+  private static boolean hasSign(byte[] bytes, int from, int end) {
+    long signs = 0;
+    if (end - from < Long.BYTES) {
+      for (int at = from; at < end; at++) {
+        signs |= bytes[at] <= '*' ? 1 : 0;
+      }
+      return signs != 0;
+    }
+    for (int at = from; at < end; at += Long.BYTES) {
+      long word = (long) WORD.get(bytes, Math.min(at, end - Long.BYTES));
+      signs |= within(word, ' ', '*') | within(word, '\\', '\\');
+    }
+    return signs != 0;
   }
 
   /// A digest or UUID in lower case, and any other ID as it is.

@@ -9,7 +9,26 @@ public final class Shrinkage {
   /// Smaller segments often change by more than a third.
   private static final long FEWEST_PAIRS = 10_000;
 
+  private static final long FEWEST_MERGED = 30;
+
   private Shrinkage() {}
+
+  /// Refuses far fewer pairs in many rows, at nearly any size. That is what masks leave, and any
+  /// other change that gives many households one ID.
+  ///
+  /// @param rows without those that have expired
+  public static void checkMerging(long rows, long distinctPairs, long pairsBefore, String waiver) {
+    if (pairsBefore >= FEWEST_MERGED && 2 * distinctPairs < Math.min(rows, pairsBefore)) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "%s rows hold only %s distinct pairs, and would replace %s, so the households may be masked or cut short; if they are right, %s"
+              .formatted(
+                  Words.grouped(rows),
+                  Words.grouped(distinctPairs),
+                  Words.grouped(pairsBefore),
+                  waiver));
+    }
+  }
 
   public static boolean isTooMuch(long distinctPairs, long pairsBefore) {
     return pairsBefore >= FEWEST_PAIRS && 3 * distinctPairs < 2 * pairsBefore;

@@ -31,6 +31,7 @@ import reach.base.Words;
 import reach.client.ReachClient;
 import reach.load.HouseholdFiles;
 import reach.load.LoadReport;
+import reach.load.input.BadInput;
 
 @Command(
     name = "erase",
@@ -46,6 +47,9 @@ public final class EraseCommand implements Callable<Integer> {
 
   /// Each waits up to 10 s for the shards.
   private static final int MOST_SILENT_REPEATS = 3;
+
+  /// Below this chance, it is no accident that the cluster knew none of some IDs.
+  private static final double TOO_UNLIKELY = 1e-5;
 
   @Mixin private ConnectionOptions connection;
 
@@ -63,10 +67,22 @@ public final class EraseCommand implements Callable<Integer> {
 
   @Option(
       names = "--allow-unknown",
-      description = "Succeed even if none of the households had a pair.")
+      description =
+          "Succeed even if none of the households had a pair, or none with some odd trait.")
   private boolean allowUnknown;
 
+  @Option(
+      names = "--repeats",
+      paramLabel = "ERASURE",
+      description = "Count the households as they were before this erasure of the same files.")
+  private @Nullable String repeats;
+
   @Mixin private HouseholdFiles files = new HouseholdFiles();
+
+  private final OddIds odd = new OddIds();
+
+  /// The erasure from before which the households are counted. Requests are sent one at a time.
+  private volatile @Nullable String first;
 
   /// Erasures are purged in order, so the last one speaks for all.
   private volatile @Nullable Erasure last;
@@ -151,14 +167,14 @@ public final class EraseCommand implements Callable<Integer> {
     }
     toRecount.forEach(
         bytes -> {
-          Uncounted first = Json.read(bytes, Uncounted.class);
+          Uncounted sent = Json.read(bytes, Uncounted.class);
           while (found.get() == 0 && silentRepeats < MOST_SILENT_REPEATS) {
             Erasure again =
-                client.eraseAgain(first.erasure(), first.households(), files.waivedRules());
+                client.eraseAgain(sent.erasure(), sent.households(), files.waivedRules());
             if (again.found() != null) {
               silentRepeats = 0;
-              uncounted.addAndGet(-Set.copyOf(first.households()).size());
-              count(again, first.households());
+              uncounted.addAndGet(-Set.copyOf(sent.households()).size());
+              count(again, sent.households());
               return;
             }
             silentRepeats++;
@@ -188,8 +204,13 @@ public final class EraseCommand implements Callable<Integer> {
               .formatted(Words.grouped(inOtherEncoding.get())));
       return Terminal.FAILED;
     }
-    if (found.get() > 0 || allowUnknown) {
+    if (allowUnknown) {
       return 0;
+    }
+    if (found.get() > 0) {
+      return odd.samples().stream().anyMatch(sample -> reportUnknown(client, sample))
+          ? Terminal.FAILED
+          : 0;
     }
     boolean foundNobody = sought.get() > 0 && erasedBefore.get() == 0;
     if (!foundNobody && !hasForeignForm(client)) {
@@ -198,13 +219,33 @@ public final class EraseCommand implements Callable<Integer> {
     String doubt =
         (uncounted.get() > 0 ? "it is not known whether any" : "no")
             + " pair was taken out, though these IDs are now barred. Check that they have the cluster's form, such as SHA-256 digests in place of addresses";
-    if (sought.get() == 0 && forms.contains(ADDRESS)) {
-      // A cluster may have addresses beside its digests, and only the shards know.
-      Terminal.note(doubt);
-      return 0;
-    }
-    Terminal.error(doubt + ", or pass --allow-unknown");
+    String later =
+        uncounted.get() > 0
+            ? ", repeat this with --repeats %s once the shards are back".formatted(first)
+            : "";
+    Terminal.error(doubt + later + ", or pass --allow-unknown");
     return Terminal.FAILED;
+  }
+
+  /// Has some IDs counted by themselves, and says so if the cluster knew none, against the odds.
+  private boolean reportUnknown(ReachClient client, OddIds.Sample sample) {
+    double strangers = 1 - (double) found.get() / (double) sought.get();
+    long missed = sought.get() - found.get() - erasedBefore.get();
+    if (missed <= 0 || Math.pow(strangers, sample.ids().size()) > TOO_UNLIKELY) {
+      return false;
+    }
+    Erasure again = client.eraseAgain(requireNonNull(first), sample.ids(), files.waivedRules());
+    int fresh = sample.ids().size() - requireNonNullElse(again.erasedBefore(), 0);
+    if (requireNonNullElse(again.found(), 1) > 0 || Math.pow(strangers, fresh) > TOO_UNLIKELY) {
+      return false;
+    }
+    Terminal.error(
+        "the cluster knew none of %s %s, such as %s, so those households may not be erased. Write them as they were loaded and erase them, or pass --allow-unknown"
+            .formatted(
+                AnswerText.count(fresh, "ID"),
+                sample.trait(),
+                BadInput.quote(sample.ids().getFirst())));
+    return true;
   }
 
   /// The cluster does not remember whether an erased household had pairs. So a repeat passes, as
@@ -235,13 +276,21 @@ public final class EraseCommand implements Callable<Integer> {
     for (int done = 0; done < households.size(); done += IdLimits.PER_LIST) {
       int end = Math.min(households.size(), done + IdLimits.PER_LIST);
       List<String> some = households.subList(done, end);
-      Erasure erasure = client.erase(some, files.waivedRules());
+      Erasure erasure =
+          repeats == null
+              ? client.erase(some, files.waivedRules())
+              : client.eraseAgain(repeats, some, files.waivedRules());
       last = erasure;
+      if (first == null) {
+        first = requireNonNullElse(repeats, erasure.erasure());
+      }
+      some.forEach(odd::add);
       some.forEach(id -> forms.add(formOf(id)));
       erased.addAndGet(some.size());
       count(erasure, some);
       if (erasure.found() == null) {
-        toRecount.add(Json.write(new Uncounted(erasure.erasure(), some)));
+        toRecount.add(
+            Json.write(new Uncounted(requireNonNullElse(repeats, erasure.erasure()), some)));
       }
     }
     return requireNonNull(last).snapshot();

@@ -1,5 +1,6 @@
 package reach.cli;
 
+import static java.util.Objects.requireNonNullElse;
 import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
@@ -18,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +29,7 @@ import reach.api.BatchOption;
 import reach.api.Waiver;
 import reach.base.Clock;
 import reach.base.Refusal;
+import reach.base.Words;
 import reach.client.FileErrors;
 import reach.client.ReachClient;
 import reach.io.s3.S3Access;
@@ -303,13 +306,22 @@ public final class LoadCommand implements Callable<Integer> {
             ? ""
             : " That was too much for one commit, so it was split by segment into %d."
                 .formatted(result.commits());
-    return "Replaced %s with %s, and emptied %s%s. They had %s before.%s %s %s"
+    List<String> expired = requireNonNullElse(result.expired(), List.of());
+    List<String> emptied = Stream.concat(result.emptied().stream(), expired.stream()).toList();
+    String now =
+        result.pairs() == result.read().pairs()
+            ? ""
+            : " Without repeats and expired rows, they now have %s."
+                .formatted(Words.grouped(result.pairs()));
+    return "Replaced %s with %s, and emptied %s%s%s. They had %s before.%s%s %s %s"
         .formatted(
             AnswerText.count(result.segments(), "segment"),
             amount,
-            AnswerText.count(result.segmentsEmptied(), "segment"),
-            result.emptied().isEmpty() ? "" : ": " + BadInput.quote(result.emptied()),
+            result.expired() == null ? "any whose rows had all expired, and otherwise " : "",
+            AnswerText.count(result.segmentsEmptied() + expired.size(), "segment"),
+            emptied.isEmpty() ? "" : ": " + BadInput.quote(emptied),
             AnswerText.count(result.pairsBefore(), "pair"),
+            now,
             split,
             before.tell(),
             holding(result.snapshot()));

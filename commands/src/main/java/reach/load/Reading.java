@@ -15,6 +15,7 @@ import reach.load.input.BadInput;
 import reach.load.input.Input;
 import reach.load.input.ReadOptions;
 import reach.load.row.ChangeCodes;
+import reach.load.row.IdShapes;
 import reach.load.row.Ids;
 import reach.load.row.ListSigns;
 import reach.load.row.RowChange;
@@ -134,6 +135,7 @@ final class Reading {
       var schema = new Schema(ready, options, export.partitions());
       RowReader.read(ready, schema, rows);
       codes = schema.finish();
+      rows.shapes.end();
       rows.batcher.checkEnd();
       return null;
     } catch (BadInput e) {
@@ -164,6 +166,7 @@ final class Reading {
   /// Apart from its `Reading`, so that the batch buffer goes once the input has been read.
   private final class Rows implements RowSink {
     private final Batcher batcher;
+    private final IdShapes shapes;
     private String unit = "line";
     private long position;
     private long lastTaken;
@@ -177,6 +180,7 @@ final class Reading {
 
     Rows(ReadOptions options, DeltaCommits commits) {
       batcher = new Batcher(ids, options, uploader.lanes(), commits, Reading.this::send);
+      shapes = new IdShapes(options, ids);
     }
 
     @Override
@@ -192,6 +196,7 @@ final class Reading {
 
     @Override
     public void row(String household, List<String> segments, RowChange change) {
+      shapes.add(household);
       batcher.add(household, segments, change);
       lastTaken = position;
     }

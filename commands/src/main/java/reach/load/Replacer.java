@@ -56,6 +56,12 @@ public final class Replacer {
 
     LoadSize measure(String load);
 
+    /// The rows that it has dropped.
+    long expired(String load);
+
+    /// Those of some segments that have no household.
+    List<String> emptyAmong(List<String> segments, long snapshot);
+
     /// The cluster is not to judge whether it shrinks too much, as it sees only one part.
     long commit(String load);
 
@@ -98,12 +104,22 @@ public final class Replacer {
         }
 
         @Override
+        public long expired(String load) {
+          return dropped.getOrDefault(load, 0L);
+        }
+
+        @Override
+        public List<String> emptyAmong(List<String> segments, long snapshot) {
+          return SegmentParts.emptyAmong(client, segments, snapshot);
+        }
+
+        @Override
         public long commit(String load) {
           return commit(load, true);
         }
 
         private long commit(String load, boolean allowShrink) {
-          expired.accept(dropped.getOrDefault(load, 0L));
+          expired.accept(expired(load));
           return client.commit(load, allowShrink);
         }
 
@@ -122,17 +138,21 @@ public final class Replacer {
 
   /// @param read the first pass. If it did not succeed, nothing was sent.
   /// @param snapshot holds every new segment
+  /// @param pairs what the segments hold
   /// @param pairsBefore what the segments held, with those that were emptied
   /// @param emptied those segments, largest first, if the token may list them
+  /// @param expired the segments whose rows had all expired, or null if the cluster did not say
   /// @param left the segments that were not replaced, since their files have no rows
   public record Result(
       LoadReport read,
       int segments,
       int commits,
       long snapshot,
+      long pairs,
       long pairsBefore,
       long segmentsEmptied,
       List<String> emptied,
+      @Nullable List<String> expired,
       List<String> left) {}
 
   private record Part(String load, List<String> segments) {}
@@ -179,7 +199,7 @@ public final class Replacer {
     LoadReport read = loader.send(new Uploader((_, _, _) -> 0, counting, parallel), Progress.NONE);
     List<String> left = read.succeeded() ? loader.segmentsWithoutPairs(read) : List.of();
     if (!read.succeeded() || rows.isEmpty()) {
-      return new Result(read, 0, 0, 0, 0, 0, List.of(), left);
+      return new Result(read, 0, 0, 0, 0, 0, 0, List.of(), List.of(), left);
     }
     if (refresh != null && !left.isEmpty()) {
       throw Inputs.refusal(
@@ -207,7 +227,17 @@ public final class Replacer {
       }
       long emptied = sum(LoadSize::segmentsEmptied) + retired.size();
       List<String> names = refresh == null || emptied == 0 ? List.of() : emptiedBy(refresh);
-      return new Result(read, rows.size(), commits, snapshot, pairsBefore(), emptied, names, left);
+      return new Result(
+          read,
+          rows.size(),
+          commits,
+          snapshot,
+          sum(LoadSize::distinctPairs),
+          pairsBefore(),
+          emptied,
+          names,
+          leftEmpty(parts, snapshot),
+          left);
     } catch (Refusal refusal) {
       String detail = refusal.detail().replace(Shrinkage.WAIVER_OF_COMMIT, WAIVER);
       throw new Refusal(refusal.reason(), detail + ". " + changed(refusal, parts.size()));
@@ -251,6 +281,8 @@ public final class Replacer {
     long distinctPairs = sum(LoadSize::distinctPairs);
     long pairsBefore = pairsBefore();
     Shrinkage.check(distinctPairs, pairsBefore, WAIVER);
+    long lasting = sum(LoadSize::rows) - sizes.keySet().stream().mapToLong(cluster::expired).sum();
+    Shrinkage.checkMerging(lasting, distinctPairs, pairsBefore, WAIVER);
     for (LoadSize size : sizes.values()) {
       if (size.mostShrunk() instanceof LoadSize.Shrunk(String segment, long kept, long before)) {
         Shrinkage.checkSegment(segment, kept, before, WAIVER);
@@ -345,6 +377,27 @@ public final class Replacer {
     } catch (Refusal _) {
       return List.of();
     }
+  }
+
+  /// As with [#emptiedBy], no refusal may fail the replacement.
+  private @Nullable List<String> leftEmpty(List<Part> parts, long snapshot) {
+    List<String> segments =
+        parts.stream()
+            .filter(part -> cluster.expired(part.load()) > 0)
+            .flatMap(part -> part.segments().stream())
+            .map(Replacer::idIn)
+            .toList();
+    try {
+      return cluster.emptyAmong(segments, snapshot);
+    } catch (Refusal _) {
+      return null;
+    }
+  }
+
+  private static String idIn(String cell) {
+    return cell.startsWith("\"")
+        ? cell.substring(1, cell.length() - 1).replace("\"\"", "\"")
+        : cell;
   }
 
   /// Abandons a part, and opens smaller ones for its segments.

@@ -1,14 +1,19 @@
 package reach.load;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reach.api.IdLimits;
+import reach.api.ReachRequest;
 import reach.api.SearchRequest;
 import reach.api.SegmentList;
 import reach.api.Selection;
+import reach.api.Target;
+import reach.api.When;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.client.ReachClient;
@@ -60,5 +65,19 @@ public final class SegmentParts {
       }
       return false;
     }
+  }
+
+  /// Those of some segments that have no household in a snapshot.
+  static List<String> emptyAmong(ReachClient client, List<String> segments, long snapshot) {
+    var pin = new When(snapshot, null, When.NOW.timeoutMs(), null);
+    List<String> empty = new ArrayList<>();
+    for (int done = 0; done < segments.size(); done += IdLimits.PER_LIST) {
+      List<String> some =
+          segments.subList(done, Math.min(segments.size(), done + IdLimits.PER_LIST));
+      var count = new ReachRequest(some, Target.EVERYONE, /* exact= */ false, pin);
+      empty.addAll(
+          requireNonNullElse(client.reach(count.skippingUnknown()).unmatched(), List.of()));
+    }
+    return empty;
   }
 }

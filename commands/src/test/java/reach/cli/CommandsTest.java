@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -759,11 +760,51 @@ class CommandsTest {
   }
 
   @Test
-  void anUncountedErasureOfAddressesSucceedsWhereTheClusterHasDigestsToo() throws IOException {
+  void anUncountedErasureInAForeignFormFailsUntilItsRepeatIsCounted() throws IOException {
     String answer =
         "{\"erasure\":\"e\",\"snapshot\":9,\"found\":null,\"lengths\":[{\"length\":64,\"case\":\"lower\"}],\"other_lengths\":\"lower\"}";
     Path list = Files.writeString(folder.resolve("a.csv"), "ann@example.com\n");
-    assertThat(run(new EraseCommand(), 200, answer, list.toString()).code()).isZero();
+    Run uncounted = run(new EraseCommand(), 200, answer, list.toString());
+    assertThat(uncounted.code()).isOne();
+    assertThat(uncounted.err()).contains("--repeats e ");
+
+    Run again =
+        run(new EraseCommand(), 200, answer.replace("null", "1"), "--repeats=e", list.toString());
+    assertThat(again.request()).contains("\"repeats\":\"e\"");
+    assertThat(again.code()).isZero();
+  }
+
+  @Test
+  void anErasureFailsIfTheClusterKnewNoneOfTheIdsWithATrait() throws IOException {
+    List<String> numbers = IntStream.range(0, 500).mapToObj(n -> "" + (1999 * n)).toList();
+    List<String> addresses =
+        IntStream.range(0, 500).mapToObj(n -> (n % 9 == 0 ? "A" : "a") + n + "@b.com").toList();
+
+    assertThat(erase(numbers, id -> id.length() == 6).err()).contains("leading zero");
+    assertThat(erase(addresses, id -> id.startsWith("a")).code()).isOne();
+    assertThat(erase(addresses, id -> id.length() < 10).err()).contains("cut to a width");
+    assertThat(erase(numbers, id -> id.hashCode() % 3 == 0).code()).isZero();
+    assertThat(erase(addresses, id -> id.hashCode() % 2 == 0).code()).isZero();
+  }
+
+  private Run erase(List<String> ids, Predicate<String> isKnown) throws IOException {
+    Path list =
+        Files.write(
+            folder.resolve("a.csv"), Stream.concat(Stream.of("household"), ids.stream()).toList());
+    return run(
+        new EraseCommand(),
+        request -> {
+          long found =
+              Json.MAPPER
+                  .readTree(request.body())
+                  .path("households")
+                  .valueStream()
+                  .filter(id -> isKnown.test(id.asString()))
+                  .count();
+          return new FakeGateway.Reply(
+              200, "{\"erasure\":\"e\",\"snapshot\":9,\"found\":%d}".formatted(found));
+        },
+        list.toString());
   }
 
   @Test

@@ -45,6 +45,7 @@ class ReplacerTest implements Replacer.Cluster {
   private boolean batchesFail;
   private boolean allowShrink;
   private long pairsAtCommit;
+  private long expired;
   private Runnable afterCommit = () -> {};
   private LoadSize.@Nullable Shrunk shrunk;
 
@@ -121,6 +122,16 @@ class ReplacerTest implements Replacer.Cluster {
   }
 
   @Override
+  public long expired(String load) {
+    return expired;
+  }
+
+  @Override
+  public List<String> emptyAmong(List<String> segments, long snapshot) {
+    return segments.stream().filter(id -> !live.containsKey(id)).toList();
+  }
+
+  @Override
   public long commit(String load) {
     assertThat(measure(load).fits()).isTrue();
     if (commits == failingCommit) {
@@ -167,6 +178,25 @@ class ReplacerTest implements Replacer.Cluster {
     return IntStream.range(0, segments * households)
         .mapToObj(row -> "s" + row % segments + ">h" + row)
         .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  @Test
+  void rowsThatGiveManyHouseholdsOneIdDoNotReplaceEvenASmallSegment() {
+    replace(pairs(1, 900));
+    List<String> masked = IntStream.range(0, 900).mapToObj(row -> "s0>h" + row % 26).toList();
+
+    assertThatThrownBy(() -> replace(masked)).hasMessageContaining("only 26 distinct pairs");
+    assertThat(live.get("s0")).hasSize(900);
+    assertThat(replace(pairs(1, 26)).pairs()).isEqualTo(26);
+    assertThat(replace(masked).pairs()).isEqualTo(26);
+  }
+
+  @Test
+  void aSegmentWhoseRowsHaveAllExpiredIsNamed() {
+    expired = 5;
+    afterCommit = () -> live.remove("s1");
+
+    assertThat(replace(pairs(2, 5)).expired()).containsExactly("s1");
   }
 
   @Test

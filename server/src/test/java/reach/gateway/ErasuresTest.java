@@ -63,6 +63,8 @@ class ErasuresTest extends WithGateway {
             Stream.of(
                     "C".repeat(32),
                     "c".repeat(32),
+                    "CCCCCCCC-CCCC-CCCC-CCCC-CCCCCCCCCCCC",
+                    "cccccccc-cccc-cccc-cccc-cccccccccccc",
                     "d".repeat(64),
                     "D".repeat(64),
                     "e".repeat(40),
@@ -84,6 +86,10 @@ class ErasuresTest extends WithGateway {
                     "C".repeat(32),
                     "a".repeat(32),
                     "A".repeat(32),
+                    "CCCCCCCC-CCCC-CCCC-CCCC-CCCCCCCCCCCC",
+                    "cccccccc-cccc-cccc-cccc-cccccccccccc",
+                    "aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa",
+                    "AAAAAAAA-AAAA-AAAA-AAAA-AAAAAAAAAAAA",
                     "b".repeat(64),
                     "B".repeat(64),
                     "h-Ab")

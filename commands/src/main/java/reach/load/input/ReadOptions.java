@@ -119,7 +119,7 @@ public final class ReadOptions {
   @Option(
       names = "--mixed-ids",
       description =
-          "Take a household that is unlike the others, though it may be a header, comment or note.")
+          "Take a household that is unlike the others, though it may be a header, a note or a changed ID.")
   public boolean mixedIds;
 
   @Option(

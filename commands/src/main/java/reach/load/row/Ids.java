@@ -109,6 +109,10 @@ public final class Ids {
           case NULL_MARKER -> "leave out such rows" + ifMeant;
           case ESCAPE -> "export with quotes instead" + ifMeant;
           case CHECKSUM_LINE -> "keep only the digest" + ifMeant;
+          case MASK -> "export the real IDs" + ifMeant;
+          case ESCAPED -> "decode it" + ifMeant;
+          case ENCODED_DIGITS ->
+              "export the digits, or pass --verbatim-ids if every source writes it so";
           case BYTES_PREFIX ->
               "export it without, or pass --verbatim-ids if every source writes it so";
           case CONTROL_CHARACTER,

@@ -76,6 +76,7 @@ public final class DigestFolder {
   private long assumed;
 
   private long lookAlikes;
+  private final DashedTwins uuids = new DashedTwins();
   private final OtherSpellings spellings = new OtherSpellings();
 
   /// @param verbatim whether cases are kept. Forms are converted either way.
@@ -214,6 +215,9 @@ public final class DigestFolder {
         && showsItsLength(bytes, from, length)) {
       encodings.addHex(bytes, from, length, isRivalled);
     }
+    if (!verbatim && !removes) {
+      uuids.add(bytes, from, length);
+    }
     if (targets[kind] > 1) {
       IdRules.putInCase(targets[kind] - 1, bytes, from, length);
     }
@@ -249,6 +253,7 @@ public final class DigestFolder {
                 .map(FormConverter::use)
                 .toList());
     var _ = use.judge(settings).orRefuse();
+    uuids.refuseIfBoth(settings, knownAmong);
     secondCase().ifPresent(this::refuseSecondCase);
     unpadded.refuseIfStored(knownAmong);
     if (settings.lists(BASE64) || encodings.isEmpty()) {

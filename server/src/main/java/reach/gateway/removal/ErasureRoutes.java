@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import reach.api.BatchOption;
 import reach.api.DigestSettings;
@@ -20,6 +21,7 @@ import reach.base.IdRules;
 import reach.base.IdRules.Artifact;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.Uuids;
 import reach.change.ErasureSlices;
 import reach.gateway.change.BatchOptions;
 import reach.gateway.change.ChangeIds;
@@ -138,8 +140,8 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
   }
 
   /// The households that each distinct ID stands for. A digest or UUID is erased in both cases and
-  /// every form, so that no setting of the cluster's, then or later, can bring it back. An ID that
-  /// a tool seems to have changed is refused, as it would erase nobody.
+  /// every form, with dashes and without, so that no setting of the cluster's, then or later, can
+  /// bring it back. An ID that a tool seems to have changed is refused, as it would erase nobody.
   private static List<List<Household>> spellings(List<String> ids, IdRules rules) {
     for (int at = 0; at < ids.size(); at++) {
       byte[] bytes = ids.get(at).getBytes(UTF_8);
@@ -151,7 +153,13 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
                 .formatted(at, artifact.describe("household", ids.get(at))));
       }
     }
-    return ids.stream().distinct().map(id -> inEveryForm(id, bothCasesOf(id))).toList();
+    return ids.stream().distinct().map(id -> withTwin(id, ErasureRoutes::bothCasesOf)).toList();
+  }
+
+  private static List<Household> withTwin(String id, Function<String, Stream<String>> otherCases) {
+    return Stream.concat(Stream.of(id), Uuids.twinOf(id).stream())
+        .flatMap(each -> inEveryForm(each, otherCases.apply(each)).stream())
+        .toList();
   }
 
   /// @param otherCases of the ID as it is written. Base64 does not say in which case a digest is.
@@ -175,7 +183,9 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
   private static List<List<Household>> verbatim(List<String> ids, DigestSettings settings) {
     return ids.stream()
         .distinct()
-        .map(id -> inEveryForm(id, isFolded(id, settings) ? bothCasesOf(id) : Stream.empty()))
+        .map(
+            id ->
+                withTwin(id, each -> isFolded(each, settings) ? bothCasesOf(each) : Stream.empty()))
         .toList();
   }
 
