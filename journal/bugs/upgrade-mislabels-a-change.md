@@ -5,5 +5,3 @@
 **Fix.** The summary now stays with the request until its block is stored, and is dropped only from the command. The rise to level 9 bars blocks that were written before it, as the end of a drain already did. The gateway then writes the block again, with its summaries. That costs each gateway at most its blocks in flight, once.
 
 **Test.** `UpgradeHistoryTest`.
-
-The test went with release 0.10.0, which no longer runs beside level 8.

@@ -31,7 +31,8 @@ public final class FolderOwner {
           Reason.MISMATCH,
           ("%s holds another cluster's data, as %s shows, and this node is configured for cluster %s."
                   + " Nothing was changed. Start the folder with the configuration that it was made under,"
-                  + " or give this node an empty folder. Running `configure` into a new folder makes a new cluster")
+                  + " or move it aside and give this node an empty one. Running `configure` into a new folder makes a new cluster."
+                  + " If 0.9.0 or earlier was started so on this folder, see \"Harm by 0.9.0\" in docs/upgrading.md")
               .formatted(config.data(), foreign.get(), config.clusterId()));
     }
   }
