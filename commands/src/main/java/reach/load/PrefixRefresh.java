@@ -16,6 +16,9 @@ public interface PrefixRefresh {
   /// Those that had pairs when the refresh began.
   List<SegmentList.Entry> segments();
 
+  /// Those that have pairs now.
+  List<SegmentList.Entry> segmentsNow();
+
   /// Returns the first snapshot in which they are all empty.
   long empty(List<String> segments);
 
@@ -34,7 +37,7 @@ public interface PrefixRefresh {
         } catch (Refusal refusal) {
           if (refusal.reason() == Reason.SNAPSHOT_EXPIRED) {
             // Checking the files took longer than a pin lasts. Nothing is committed yet.
-            return SegmentParts.list(client, prefix, null);
+            return segmentsNow();
           }
           throw refusal.reason() == Reason.FORBIDDEN
               ? new Refusal(
@@ -42,6 +45,11 @@ public interface PrefixRefresh {
                   "the prefix is too large for one commit, and splitting its refresh needs a token that may search and delete there")
               : refusal;
         }
+      }
+
+      @Override
+      public List<SegmentList.Entry> segmentsNow() {
+        return SegmentParts.list(client, prefix, null);
       }
 
       @Override

@@ -172,8 +172,8 @@ public final class Replacer {
   private final Map<String, LoadSize> sizes = new LinkedHashMap<>();
 
   private @Nullable PrefixRefresh refresh;
-  private final List<String> retired = new ArrayList<>();
-  private long retiredPairs;
+  private boolean isSplitRefresh;
+  private List<SegmentList.Entry> retired = List.of();
 
   private int commits;
   private boolean committing;
@@ -219,11 +219,15 @@ public final class Replacer {
         open.remove(part.load());
         commits++;
       }
-      if (refresh != null && !retired.isEmpty()) {
-        if (!allowShrink) {
-          checkRetiredAgain(refresh);
+      if (refresh != null && isSplitRefresh) {
+        // A batch may have named others since the refresh began.
+        retired = unnamed(refresh.segmentsNow());
+        if (!retired.isEmpty()) {
+          if (!allowShrink) {
+            Shrinkage.check(sum(LoadSize::distinctPairs), pairsBefore(), WAIVER);
+          }
+          snapshot = refresh.empty(largestFirst(retired));
         }
-        snapshot = refresh.empty(retired);
       }
       long emptied = sum(LoadSize::segmentsEmptied) + retired.size();
       List<String> names = refresh == null || emptied == 0 ? List.of() : emptiedBy(refresh);
@@ -258,23 +262,13 @@ public final class Replacer {
     return cluster.commit(load);
   }
 
-  /// Whatever the prefix now holds beyond the inputs may be emptied.
-  private void checkRetiredAgain(PrefixRefresh refresh) {
-    String empty = refresh.openLoad().load();
-    open.add(empty);
-    long others = cluster.measure(empty).pairsBefore() - sum(LoadSize::distinctPairs);
-    cluster.abandon(empty);
-    open.remove(empty);
-    Shrinkage.check(sum(LoadSize::distinctPairs), sum(LoadSize::pairsBefore) + others, WAIVER);
-  }
-
   /// No two parts have a segment in common, so their counts add up.
   private long sum(ToLongFunction<LoadSize> count) {
     return sizes.values().stream().mapToLong(count).sum();
   }
 
   private long pairsBefore() {
-    return sum(LoadSize::pairsBefore) + retiredPairs;
+    return sum(LoadSize::pairsBefore) + pairsOf(retired);
   }
 
   private void checkShrinking() {
@@ -350,16 +344,25 @@ public final class Replacer {
     if (refresh == null) {
       return known;
     }
-    long namedPairs = 0;
-    for (SegmentList.Entry segment : refresh.segments()) {
-      if (isNamed(segment)) {
-        namedPairs += segment.size();
-      } else {
-        retired.add(segment.id());
-        retiredPairs += segment.size();
-      }
-    }
-    return namedPairs;
+    isSplitRefresh = true;
+    List<SegmentList.Entry> all = refresh.segments();
+    retired = unnamed(all);
+    return pairsOf(all) - pairsOf(retired);
+  }
+
+  private List<SegmentList.Entry> unnamed(List<SegmentList.Entry> segments) {
+    return segments.stream().filter(segment -> !isNamed(segment)).toList();
+  }
+
+  private static long pairsOf(List<SegmentList.Entry> segments) {
+    return segments.stream().mapToLong(SegmentList.Entry::size).sum();
+  }
+
+  private static List<String> largestFirst(List<SegmentList.Entry> segments) {
+    return segments.stream()
+        .sorted(Comparator.comparingLong(SegmentList.Entry::size).reversed())
+        .map(SegmentList.Entry::id)
+        .toList();
   }
 
   private boolean isNamed(SegmentList.Entry segment) {
@@ -369,11 +372,7 @@ public final class Replacer {
   /// The refresh has been made by now, so no refusal may fail it.
   private List<String> emptiedBy(PrefixRefresh refresh) {
     try {
-      return refresh.segments().stream()
-          .filter(segment -> !isNamed(segment))
-          .sorted(Comparator.comparingLong(SegmentList.Entry::size).reversed())
-          .map(SegmentList.Entry::id)
-          .toList();
+      return largestFirst(isSplitRefresh ? retired : unnamed(refresh.segments()));
     } catch (Refusal _) {
       return List.of();
     }

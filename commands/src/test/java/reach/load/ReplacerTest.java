@@ -62,13 +62,18 @@ class ReplacerTest implements Replacer.Cluster {
         public OpenLoad openLoad() {
           OpenLoad load = ReplacerTest.this.openLoad();
           prefixLoad = load.load();
-          pinned = underPrefix().map(id -> new SegmentList.Entry(id, live.get(id).size())).toList();
+          pinned = segmentsNow();
           return load;
         }
 
         @Override
         public List<SegmentList.Entry> segments() {
           return pinned;
+        }
+
+        @Override
+        public List<SegmentList.Entry> segmentsNow() {
+          return underPrefix().map(id -> new SegmentList.Entry(id, live.get(id).size())).toList();
         }
 
         @Override
@@ -278,6 +283,14 @@ class ReplacerTest implements Replacer.Cluster {
     afterCommit = () -> live.put("s-retired", Set.copyOf(pairs(1, 20_000)));
     assertThatThrownBy(() -> replace(pairs(2, LIMIT))).hasMessageContaining("--allow-shrink");
     assertThat(live.get("s-retired")).hasSize(20_000);
+  }
+
+  @Test
+  void aSplitRefreshAlsoEmptiesASegmentThatWasNamedAfterItBegan() {
+    refreshes = true;
+    afterCommit = () -> live.put("s-stray", Set.of("h"));
+    assertThat(replace(pairs(2, LIMIT)).emptied()).containsExactly("s-stray");
+    assertThat(live).containsOnlyKeys("s0", "s1");
   }
 
   @ParameterizedTest
