@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.DigestForm;
 import reach.api.DigestSettings;
 import reach.api.FormSetting;
@@ -166,6 +167,18 @@ class DigestFormTest extends WithStores {
     json(setForm("as_written", false), 200);
     json(setForm("hex", false), 200);
     SPELLINGS.forEach(this::add);
+    assertHolds("s", HEX);
+  }
+
+  @Test
+  @ExpectedToFail("ordinary IDs that look like Base64 with no padding may have pairs as written")
+  void unpaddedBase64IsConvertedAgainOnceAsWrittenHasEnded() throws IOException {
+    found();
+    json(setForm("as_written", false), 200);
+    add(HEX);
+    json(setForm("hex", true), 200);
+    server.switchGateway();
+    add(BARE);
     assertHolds("s", HEX);
   }
 
