@@ -248,6 +248,15 @@ class Group:
                     found.add(message.partition())
         return found
 
+    def skipped(self, offsets, traces):
+        """The partitions with a message between the last that was read and their offset, where there were only aborted ones."""
+        lows, highs = self.offsets_at(OffsetSpec.earliest()), self.offsets_at(OffsetSpec.latest())
+        starts = {number: int(trace.split()[1]) + 1 for number, trace in traces.items() if " " in (trace or "")}
+        starts = {number: start for number, start in starts.items() if lows[number] <= start < offsets[number] <= highs[number]}
+        with contextlib.closing(self.reader(starts, "read_committed")) as reader:
+            messages = read_to(reader, {number: offsets[number] for number in starts})
+            return {each.partition() for each in messages if not is_end(each) and each.offset() < offsets[each.partition()]}
+
     def require_no_compaction(self):
         [settings] = self.admin.describe_configs([ConfigResource("topic", self.topic)]).values()
         if "compact" in settings.result()["cleanup.policy"].value:
@@ -270,7 +279,7 @@ class Group:
         places = self.committed(self.name)
         offsets = {each.partition: each.offset for each in places}
         traces = {each.partition: each.metadata for each in places}
-        lost = self.rewritten(traces) | self.rewritten(self.saved_traces(lows))
+        lost = self.rewritten(traces) | self.rewritten(self.saved_traces(lows)) | self.skipped(offsets, traces)
         if rewritten := {number: lows[number] for number in lost}:
             cause = f"partition {min(rewritten)} has other messages than were read in it"
             self.accept("reset", rewritten, f"{cause}: the topic was made again, or a broker lost its last messages")
@@ -449,6 +458,7 @@ class Copier:
         self.traces = {}  # The metadata of their committed offsets.
         self.dead_letters = []  # The lines for this poll's messages that cannot be saved.
         self.unchecked = []  # Those that another consumer may have read further than their offsets show.
+        self.saved_through = {}  # The last offsets that the cluster has saved, which may be past the committed ones.
         # A mark that was read before any other consumer could take its partitions.
         self.mark = self.read_mark()
         self.backlog = Backlog(group) if self.partition_count > 1 and not options.unordered else None
@@ -491,10 +501,18 @@ class Copier:
         self.traces = {number: trace for number, trace in self.traces.items() if number not in gone}
         self.unchecked = [number for number in self.unchecked if number not in gone]
 
-    def save(self, messages):
-        if self.unchecked and self.group.rewritten(self.group.saved_traces(self.unchecked)):
+    def check_new_partitions(self):
+        saved = self.group.saved_traces(self.unchecked)
+        if self.group.rewritten(saved) | self.group.skipped(self.next_offsets, {number: self.traces[number] for number in self.unchecked}):
             raise kafka.KafkaException("a partition has lost messages that were saved")
+        # Offsets that an operator has set have no metadata, and are obeyed. Others are old, and a replay could undo a deletion.
+        for number in self.unchecked:
+            self.saved_through[number] = int(saved[number].split()[1]) if number in saved and self.traces[number] else -1
         self.unchecked = []
+
+    def save(self, messages):
+        if self.unchecked:
+            self.check_new_partitions()
         # After every poll, since a broker may have lost its last messages, and given their offsets to others.
         if self.group.rewritten({each.partition(): self.traces.get(each.partition()) for each in messages}):
             raise kafka.KafkaException("a partition has other messages than were read in it")
@@ -558,7 +576,7 @@ class Copier:
                 raise kafka.KafkaException(message.error())
             place = place_of(message)
             self.note_gap(message, place)
-            if is_end(message):
+            if is_end(message) or message.offset() <= self.saved_through[message.partition()]:
                 continue
             try:
                 fields = fields_of(message)

@@ -6,4 +6,6 @@
 
 **Fix.** With versions, a preimage waits for one pause of 0.4 s. A postimage that comes later still adds its pair. Without versions a postimage must follow its preimage, so that waits as before.
 
-**Test.** `FeedsTest.anUpdateWhosePreimagesComeLastWaitsForOnePauseOnly`.
+**The first fix caused a bug,** which an independent test of it found. It held the rows at every second pause, whenever they had come. In a slow stream, half of the snapshots lacked a pair that every update kept. Now a pause holds just the preimages that have come since the last one, and sends all else.
+
+**Tests.** `FeedsTest.anUpdateWhosePreimagesComeLastWaitsForOnePauseOnly` and `aPauseWithinEveryUpdateRemovesNoPairThatStays`.

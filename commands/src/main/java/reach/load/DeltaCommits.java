@@ -41,7 +41,13 @@ final class DeltaCommits {
 
   private final UnorderedPairs unordered;
   private boolean holdsUnversioned;
-  private boolean heldAtLastPause;
+
+  /// How many of the last [#removals] are preimages that have come since the last pause.
+  private int freshPreimages;
+
+  /// How many rows of this commit are preimages.
+  private long preimageRows;
+
   private long version = NO_VERSION;
   private Op last = Op.ADD;
   private boolean hadPostimageFirst;
@@ -70,9 +76,15 @@ final class DeltaCommits {
           "this row or one before it has a %s that is not a whole number"
               .formatted(ChangeColumns.VERSION));
     }
+    if (pairs.isEmpty() && row.version() == NO_VERSION && (op == Op.REMOVE || op == Op.DELETE)) {
+      throw new BadInput(
+          "the row removes no segment, and may be a deletion that has only its key; give such a row the"
+              + " segments that its household had, or leave it out if it had none");
+    }
     if (row.version() == NO_VERSION ? startsWithoutVersion(op) : startsVersion(row.version())) {
       passOn(out);
       passed = passed.isEmpty() ? passed : new CommitAdds(mostHeapBytes);
+      preimageRows = 0;
     }
     last = op;
     if (row.version() == NO_VERSION && (op == Op.INSERT || op == Op.DELETE)) {
@@ -85,6 +97,8 @@ final class DeltaCommits {
     }
     holdsUnversioned = row.version() == NO_VERSION;
     (op.adds() ? adds : removals).addAll(pairs);
+    freshPreimages = op == Op.UPDATE_PREIMAGE ? freshPreimages + pairs.size() : 0;
+    preimageRows += op == Op.UPDATE_PREIMAGE ? 1 : 0;
     // A preimage waits for the postimage that may come next.
     if (adds.size() + removals.size() >= (op.adds() ? mostHeld : 2 * mostHeld)) {
       send(out);
@@ -119,10 +133,14 @@ final class DeltaCommits {
   /// For a pause in the rows. A preimage waits for its postimage: with versions for one pause,
   /// since that may have come already.
   void pause(Consumer<PairChange> out) {
-    heldAtLastPause = last == Op.UPDATE_PREIMAGE && (holdsUnversioned || !heldAtLastPause);
-    if (!heldAtLastPause) {
-      send(out);
+    if (holdsUnversioned && last == Op.UPDATE_PREIMAGE) {
+      return;
     }
+    List<PairChange> fresh = removals.subList(removals.size() - freshPreimages, removals.size());
+    List<PairChange> waiting = List.copyOf(fresh);
+    fresh.clear();
+    send(out);
+    removals.addAll(waiting);
   }
 
   /// For the end of an input, whose last update no later row has had checked.
@@ -139,6 +157,7 @@ final class DeltaCommits {
   }
 
   private void passOn(Consumer<PairChange> out) {
+    freshPreimages = 0;
     if (removals.isEmpty() && adds.isEmpty()) {
       return;
     }
@@ -160,6 +179,10 @@ final class DeltaCommits {
       if (change.removes()) {
         unordered.remove(change);
       } else if (isRemovedToo.getOrDefault(change.spelling(), false)) {
+        if (preimageRows > 1) {
+          // One commit may have added the pair, and the next removed it.
+          unordered.remove(change);
+        }
         unordered.keep(change);
       } else {
         unordered.add(change);

@@ -195,8 +195,8 @@ class FeedsTest {
         a,h1,update_preimage
         a,h1,update_postimage
         a,h2,update_preimage
-        a,h3,update_preimage
         b,h2,update_postimage
+        a,h3,update_preimage
         a,h3,update_postimage
         b,h4,update_preimage
         c,h4,update_postimage
@@ -287,6 +287,7 @@ class FeedsTest {
   @ValueSource(
       strings = {
         "h1,update_preimage h2,update_postimage h2,update_preimage h1,update_postimage",
+        "h1,update_preimage h2,update_preimage h2,update_postimage h3,update_postimage",
         "h1,insert h2,insert h1,delete",
         "h1,delete h1,insert",
         "h1,delete h1,update_preimage h1,update_postimage",
@@ -383,9 +384,38 @@ class FeedsTest {
     give(commits, Op.UPDATE_POSTIMAGE, "new", out);
     give(commits, Op.UPDATE_PREIMAGE, "old", out);
     commits.pause(out::add);
-    assertThat(out).isEmpty();
+    assertThat(texts(out)).containsExactly("new");
     commits.pause(out::add);
-    assertThat(texts(out)).containsExactly("-old", "new");
+    assertThat(texts(out)).containsExactly("new", "-old");
+  }
+
+  @Test
+  void aPauseWithinEveryUpdateRemovesNoPairThatStays() {
+    var commits = new DeltaCommits();
+    List<PairChange> out = new ArrayList<>();
+    for (String household : List.of("1", "2", "3")) {
+      give(commits, Op.UPDATE_PREIMAGE, household, out);
+      commits.pause(out::add);
+      give(commits, Op.UPDATE_POSTIMAGE, household, out);
+    }
+    commits.end(out::add);
+    assertThat(texts(out)).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void aDeletionThatHasOnlyItsKeyIsRefusedOutsideDeltasFeed() {
+    assertThat(
+            Loaded.text("household,segments,op\nh1,a|b,add\nh2,,delete\n", "--op-column=op")
+                .refusal())
+        .contains("line 3", "only its key");
+    String first = "{\"household\": 1, \"segments\": [\"a\"], \"op\": \"add\"}\n";
+    for (String segments : List.of("\"segments\": null, ", "")) {
+      String second = "{\"household\": 2, %s\"op\": \"delete\"}\n".formatted(segments);
+      assertThat(Loaded.text(first + second, "--op-column=op").refusal()).contains("only its key");
+    }
+    String delta =
+        "household,segments,_change_type,_commit_version\nh1,a|b,insert,1\nh2,,delete,1\n";
+    assertThat(Loaded.text(delta, OP).saved()).containsExactly("a>h1", "b>h1");
   }
 
   /// It overwrites a table, in any order and with pauses, and respells some of its digests.

@@ -622,6 +622,36 @@ class KafkaConsumerIT extends WithCluster {
   }
 
   @Test
+  void offsetsThatGoBackAloneReplayNothingUnlessAnOperatorSetThem() throws Exception {
+    publish(0, message("s", "a", "add"));
+    copyThrough("1");
+    String old = Files.readString(offsets());
+    publish(0, message("t", "b", "add"));
+    copyThrough("2");
+    run("delete", "t").succeeded();
+
+    Files.writeString(offsets(), old);
+    publish(0, message("t", "c", "add"));
+    copyThrough("3");
+    assertThat(count("t")).isEqualTo(1);
+
+    Files.writeString(offsets(), "1");
+    copyThrough("3");
+    assertThat(count("t")).isEqualTo(2);
+  }
+
+  @Test
+  void messagesThatTakeTheOffsetsOfALostAbortedTailStopIt() throws Exception {
+    String first = message("s", "a", "add");
+    publish(0, first, "!" + message("s", "b", "add"), "");
+    copyThrough("3");
+
+    rewrite(first, message("s", "c", "add"), message("s", "d", "add"), message("s", "e", "add"));
+
+    assertThat(refusal()).contains("lost its last messages");
+  }
+
+  @Test
   void columnsThatOnlyLookSwappedAreSavedOnRequest() throws Exception {
     publish(
         0,

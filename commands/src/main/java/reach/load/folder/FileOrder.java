@@ -197,8 +197,8 @@ final class FileOrder {
     }
     List<Name> ordered = List.copyOf(byValue.values());
     numbers.sort(Comparator.comparing(BigInteger::new));
-    // Within one date or time, loggers count up.
-    if (passed.isEmpty() && Rotation.showsInNames(before, numbers)) {
+    // After a date or time in its own name, a logger counts up.
+    if ((passed.isEmpty() || before.contains("/")) && Rotation.showsInNames(before, numbers)) {
       throw rotated(ordered, "are numbered like rotated logs");
     }
     if (Rotation.showsInTimes(ordered.stream().map(Name::modified).toList(), numbers)) {

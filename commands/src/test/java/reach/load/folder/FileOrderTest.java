@@ -128,10 +128,11 @@ class FileOrderTest {
         "changes.1.csv.gz@0 changes.2.csv.gz@0 changes.3.csv.gz@0",
         "changes.csv.4@0 changes.csv.5.gz@0",
         "web2.1.csv@0 web2.2.csv@0",
+        "export-2027-01-10/changes.1.csv@0 export-2027-01-10/changes.2.csv@0",
         "daily.0/c.csv@0 daily.1/c.csv@0",
         "c-1.csv@40 c-2.csv@20 c-3.csv@0",
         "c_001.csv@90000 c_002.csv@0",
-        "c.2027-01-07.1.csv@60 c.2027-01-07.2.csv@0",
+        "c.2027-01-07.1.csv@90 c.2027-01-07.2.csv@0",
         "c-1.csv@30000 c-2.csv@10000 c-3.csv@20000"
       })
   void aCounterThatMayFallWithTimeIsRefused(String names) {
@@ -143,6 +144,8 @@ class FileOrderTest {
       strings = {
         "part-00000.csv@100 part-00001.csv@0",
         "part-1.csv@1 part-2.csv@0",
+        "data_0.csv@3 data_1.csv@0",
+        "out/part.0.parquet@0 out/part.1.parquet@0",
         "part-8.csv@50 part-9.csv@90 part-10.csv@0",
         "c-1.csv@0 c-2.csv@90000",
         "c.2027-01-07.1.csv@0 c.2027-01-07.2.csv@0",

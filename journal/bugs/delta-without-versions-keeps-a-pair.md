@@ -1,0 +1,9 @@
+# Delta's feed without versions kept a pair that the table lacked
+
+**Found by** an independent test of the clients. Two commits moved households from one segment to a second, and on to a third. The export had no `_commit_version`, and its preimages came first. All households ended in both the second and the third.
+
+**Cause.** A run of preimages and postimages was taken for one commit, in which a pair that is both removed and added stays.
+
+**Fix.** Without versions, such a pair stays only if the run has one preimage. With more, it may be two commits, and the feed is refused like any other that adds and removes a pair in no known order.
+
+**Tests.** A case in `FeedsTest` among the refused orders. `aPreimageIsPassedOverOnly…` had rows with these two readings, and now has each postimage after its preimage.
