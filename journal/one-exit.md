@@ -45,6 +45,16 @@ One process, 200M pairs and a tenth more of live ones, standard questions. Cells
 
 The first three have counts on the whole circle too. The last three are from before a screen's worst case was weighed, which took `flat` from 6.0M pairs to 7.6M, and changed `wide`, `like` and `crowd` by under 2%. `crowd` is also from before the survey noted more sizes.
 
+On 24 nodes and 32 cores, with 200M pairs, 80 planners and 2M changes a second, no plan was refused. Each is one run on a somewhat busy host, from before a screen's worst case was weighed. Cells give the plans a second and the p99.
+
+| data | 0.9.0 | now | longest wait |
+|---|---|---|---|
+| `deep` | 118; 1.2 s | 83; 1.8 s | 2.5 s |
+| `crowd` | 51; 4.2 s | 27; 8.0 s | 10.5 s |
+| `flat` | about 60; 3.1 s | 40; 4.5 s | 5.9 s |
+
+So the aim of losing under a third of the plans is met on `deep`, about met on `flat`, and **missed on `crowd`,** which loses 47%. Its tail is the plans with no giants or with includes. The runs have counts on the whole circle too. Data three times as dear as `crowd` was not run, and three times its waits would be close to the 30 s.
+
 `WorkTest`'s budgets changed by these factors from 0.9.0's, together with counts on the whole circle. The other rows moved by under 5%.
 
 | data and mix | mean rounds | p99 rounds | mean pairs | p99 pairs | mean bytes | p99 bytes |
