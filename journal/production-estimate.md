@@ -59,8 +59,8 @@ These are for 64 GB. With days in every segment, they take 1.6 times as long.
 | A node restarts. | Its store opens in about 10 s. It then checks every byte, at about 100 MB/s while it is busy, which takes 11 minutes. It answers meanwhile, but counts as a copy only afterwards. |
 | A node is lost. | About 11 minutes until there are three copies again: 1 to declare it dead, and 10 to copy from one replica over a gigabit link. |
 | The log meanwhile | [Spools](../docs/replication.md#while-a-replica-is-down) keep the group's slices, which is 15 GB a day in three copies. While a failure domain is away, the log keeps everything: 370 GB an hour. |
-| [A rolling upgrade](../docs/upgrading.md#from-080) | 11 minutes for each failure domain. One node at a time, it takes **110 hours.** |
-| [Upgrading](../docs/upgrading.md#from-070-or-earlier) from 0.3.0 | About 2.5 hours without plans. All nodes convert at once. |
+| [A rolling upgrade](../docs/upgrading.md#from-090) | 11 minutes for each failure domain. One node at a time, it takes **110 hours.** |
+| [Upgrading](../docs/upgrading.md#from-080-or-earlier) from 0.3.0 | About 2.5 hours without plans. All nodes convert at once. |
 
 ## The first load
 

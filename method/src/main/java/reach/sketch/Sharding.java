@@ -55,7 +55,7 @@ public record Sharding(int shards, int groups) implements Slicing {
   /// Names the shards of the groups from `firstGroup` up to but not including `endGroup`.
   public String describe(int firstGroup, int endGroup) {
     long first = firstShard(firstGroup);
-    long last = firstShard(endGroup) - 1;
+    long last = firstShard(endGroup) - 1L;
     return first == last ? "shard " + first : "shards " + first + "-" + last;
   }
 

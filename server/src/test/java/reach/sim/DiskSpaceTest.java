@@ -121,9 +121,9 @@ class DiskSpaceTest {
     assertThat(truncated.get()).isTrue();
   }
 
-  /// Below level 9 the log stands in for the third copy, and no batch is acknowledged on fewer.
+  /// Spools stand in for the third copy, and no batch is acknowledged on fewer.
   @Test
-  void theLogKeepsTheBlocksOfADeadNodeWithNoSuccessorAndRefusesBatchesOnceItIsFull() {
+  void besideADeadNodeWithNoSuccessorAFullLogRefusesBatchesButNoQuery() {
     playTwoThirdsFull(
         NO_SPARE,
         cluster -> {
@@ -131,7 +131,6 @@ class DiskSpaceTest {
           dead.kill();
           long snapshot = cluster.onGateway(cluster.clients::ingest);
           cluster.passSeconds(90);
-          assertThat(cluster.progress().truncated()).isLessThan(snapshot);
 
           cluster.voters().forEach(logNode -> logNode.volume.full = true);
           assertThatThrownBy(() -> cluster.onGateway(cluster.clients::ingest))
@@ -145,7 +144,7 @@ class DiskSpaceTest {
 
   /// The log or its spools have all that the dead node's replica lacks.
   @ParameterizedTest
-  @ValueSource(ints = {FormatLevel.SECOND, FormatLevel.THIRD})
+  @ValueSource(ints = {FormatLevel.OLDEST, FormatLevel.NEWEST})
   void aGroupWithNowhereToGoSurvivesTheLossOfBothRunningReplicas(int level) {
     FormatLevel.learn(level);
     playTwoThirdsFull(
