@@ -31,6 +31,12 @@ import reach.ops.UpgradeCommand;
 import tools.jackson.databind.node.ObjectNode;
 
 class CommandsTest {
+  private static final String STATUS_OF_NO_NODES =
+      """
+      "healthy":true,"leader":"n0","snapshot":1,"truncated":0,"log_bytes":0,"missing_block_copies":0,
+      "missing_group_copies":0,"moving_groups":0,"unavailable_shards":[],"nodes":[],"level":9\
+      """;
+
   private static final String PLAN =
       """
       {"snapshot":8,"reach":1500,"reach_low":1490,"reach_high":1510,"exact":false,\
@@ -703,9 +709,24 @@ class CommandsTest {
     assertThat(run(new EraseCommand(), 200, answer, list, "--allow-unknown").code()).isOne();
   }
 
+  /// The gateway may be the drained one, whose release overlooks itself.
+  @Test
+  void anUpgradeIsNotAskedForWhileADrainedNodeRunsTheOlderRelease() throws IOException {
+    String node =
+        """
+        {"name":"%s","roles":["GATEWAY"],"domain":"a","alive":true,"boot":1,"ready":true,"lag":0,
+         "draining":true,"drained":true,"groups":0,"disk_bytes":0,"level":%d}\
+        """;
+    String nodes = "\"nodes\":[%s,%s]".formatted(node.formatted("n1", 10), node.formatted("n2", 9));
+    String answer = "{" + STATUS_OF_NO_NODES.replace("\"nodes\":[]", nodes) + "}";
+
+    assertThat(run(new UpgradeCommand(), 200, answer).err()).contains("new release: n2.");
+  }
+
   @Test
   void anUpgradeAsksForTheFormOfDigestsOnlyWhereItIsUnknown() throws IOException {
-    String answer = "{\"level\":9,\"lengths\":[],\"other_lengths\":\"lower\",\"forms\":[%s]}";
+    String answer =
+        "{" + STATUS_OF_NO_NODES + ",\"lengths\":[],\"other_lengths\":\"lower\",\"forms\":[%s]}";
     List<String> forms =
         DigestText.LENGTHS.stream().map("{\"length\":%d,\"form\":\"hex\"}"::formatted).toList();
     assertThat(run(new UpgradeCommand(), 200, answer.formatted("")).out())
