@@ -62,7 +62,7 @@ final class Footprints {
 
   /// Each clause is copied to be sorted, and to be a key.
   private static long of(Audience audience) {
-    long segments = audience.allOf().length + audience.noneOf().length;
+    long segments = (long) audience.allOf().length + audience.noneOf().length;
     for (int[] clause : audience.anyOf()) {
       segments += clause.length;
     }

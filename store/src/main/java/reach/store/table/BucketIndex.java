@@ -43,7 +43,7 @@ final class BucketIndex {
   /// The slot at which the search for a position begins.
   int homeOf(long position) {
     int mixed = (int) (position >>> TAG_BITS) * 0x9E3779B9;
-    return (int) (Integer.toUnsignedLong(mixed) * length >>> Integer.SIZE);
+    return (int) ((Integer.toUnsignedLong(mixed) * length) >>> Integer.SIZE);
   }
 
   int next(int slot) {

@@ -18,7 +18,7 @@ class TablesHeapTest {
 
   @Test
   void everyCountOfHouseholdsFitsWhatIsAllowedForIt() throws Exception {
-    int mebibytes = 16 + (HOUSEHOLDS * SharedHeap.HOUSEHOLD_BYTES >> 20);
+    int mebibytes = 16 + ((HOUSEHOLDS * SharedHeap.HOUSEHOLD_BYTES) >> 20);
     OwnProcess.run("-Xmx" + mebibytes + "m", TablesHeapTest.class);
   }
 
