@@ -161,11 +161,10 @@ class FeedsTest {
 
   @Test
   void aJsonNumberWithAFractionIsAUnixTime() {
-    String json = "{\"segment\": \"a\", \"household\": 1, \"seen\": %d.75}\n";
-    assertThat(
-            Loaded.text(json.formatted(seen.toEpochDay() * 86_400 + 86_399), "--day-column=seen")
-                .saved())
-        .containsExactly("a>1@" + seen);
+    String json =
+        "{\"segment\": \"a\", \"household\": 1, \"seen\": %d.75}\n"
+            .formatted(seen.toEpochDay() * 86_400 + 86_399);
+    assertThat(Loaded.text(json, "--day-column=seen").saved()).containsExactly("a>1@" + seen);
   }
 
   @Test

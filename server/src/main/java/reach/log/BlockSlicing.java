@@ -28,7 +28,7 @@ public record BlockSlicing(ManifestClient manifest, Sharding founding) {
     Pieces pieces = piecesOfEverySet();
     // Details divide by their segments, so the pieces of two sets cannot hold them.
     if (pieces != null
-        && !pieces.equals(parts.pieces())
+        && !Objects.equals(pieces, parts.pieces())
         && pieces.groups().size() > 1
         && Resharding.hasDetails(parts.slices())) {
       pieces = piecesOf(List.of(manifest.layout().sets().serving()));
