@@ -93,7 +93,7 @@ final class BudgetPlanner {
     fitter = new Fitter(context, counter, worths, included);
     scout = new Scout(context, tariff, bands, fitter);
     drafter = new PricedDrafter(context, fitter, ordinary);
-    bounds = new RunBounds(fitter, bands);
+    bounds = new RunBounds(fitter, bands, context.source.hindsight());
     aim = budgets.aim(problem.k());
     int least =
         Arrays.stream(tariff.pricesOf(problem.include())).reduce(bands.leastPrice(), Math::min);
@@ -140,7 +140,7 @@ final class BudgetPlanner {
     if (draft.search().isLoose()) {
       PricedPlan made =
           PricedPlan.billed(
-              context, counter, drafter.ordinary(problem.pool(), draft), /* exact= */ false);
+              context, counter, drafter.ordinary(draft), /* exact= */ false);
       plain = Optional.of(made).filter(plan -> plan.bill().high() <= tariff.budget());
       if (followed && plain.isPresent() && isLevel(made, draft.reach())) {
         return new PricedPlan(made.outcome(), made.bill(), tariff, /* followsYardstick= */ true);

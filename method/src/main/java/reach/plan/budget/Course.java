@@ -13,15 +13,14 @@ import reach.plan.check.Allowance;
 /// given up alone, so one with too many rivals costs the others nothing. Runs go by their worths,
 /// and costs are in pairs. For one follower.
 final class Course {
-  /// A run with little at stake is given up once all runs have taken this many times
+  /// A run with little at stake is given up once all runs have taken
   /// [reach.plan.Budgets#trialPairs], and is not started if they would take half of that.
-  private static final double USUAL_LIMIT = Double.parseDouble(System.getProperty("usual", "1"));
+  private final double usualLimit;
 
   private final Allowance allowance;
   private final PricedDraft draft;
   private final RunBounds bounds;
   private final DoublePredicate hasStake;
-  private final double usualLimit;
   private final Set<Double> givenUp = new HashSet<>();
   private double spent;
 
@@ -36,7 +35,7 @@ final class Course {
     this.draft = draft;
     this.bounds = bounds;
     this.hasStake = hasStake;
-    usualLimit = USUAL_LIMIT * (double) context.budgets.trialPairs();
+    usualLimit = (double) context.budgets.trialPairs();
   }
 
   PricedDraft draft() {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import reach.plan.Bill;
+import reach.plan.Hindsight;
 import reach.plan.Memory;
 import reach.plan.SegmentLists;
 import reach.plan.pick.Shortlist;
@@ -71,10 +72,11 @@ record PricedDraft(
   }
 
   /// The least that the answer should reach, once the picks have been counted and fitted.
-  double secured() {
+  double secured(Hindsight hindsight) {
     Run best = search.best();
     double fitted = (double) included.reach() + search.shareKept(best) * best.gain();
-    return secured(list.sample.isWhole() ? fitted : (1 - MAX_OVERFIT) * fitted);
+    double unfair = hindsight.among(reach(), list.sample.rate()).deviations(0) * noise();
+    return secured(fitted - (list.sample.isWhole() ? 0 : Math.max(MAX_OVERFIT * fitted, unfair)));
   }
 
   /// The same, if picks that fit are known to reach so much.

@@ -37,6 +37,7 @@ final class PricedDrafter {
   /// Segments that may lower what the included ones cost. Every list has them.
   private int[] undercutters = {};
 
+  private @Nullable Outcome ofThePool;
   private int turns;
 
   /// @param ordinary makes a pool's plan that ignores costs
@@ -131,6 +132,14 @@ final class PricedDrafter {
   /// A draft, or one on only some of its list if that reaches more.
   PricedDraft withOnly(int[] some, PricedDraft draft) {
     return draft.or(only(some, draft));
+  }
+
+  /// The whole pool's plan that ignores costs, which is made only once.
+  Outcome ordinary(PricedDraft draft) {
+    if (ofThePool == null) {
+      ofThePool = ordinary(context.problem.pool(), draft);
+    }
+    return ofThePool;
   }
 
   /// The ordinary plan reserves its own samples, so a draft's columns move in with its rows.

@@ -83,7 +83,9 @@ final class PricedFollower {
   /// Whether the budget barred each run, where following showed that. Otherwise the sample says.
   private final Map<Double, Boolean> barred = new HashMap<>();
 
+  /// The runs that have ended, been left, or shown themselves too slow.
   private final Set<Double> finished = new HashSet<>();
+
   private List<Trail> trails = List.of();
 
   /// The followed run that is furthest ahead of the draft, if any is.
@@ -224,6 +226,7 @@ final class PricedFollower {
           && !course.hasRoomFor(legs * costOfALeg)
           && !leaves(trail)) {
         course.giveUp(trail.worth());
+        finished.add(trail.worth());
       }
     }
   }
@@ -351,7 +354,7 @@ final class PricedFollower {
   private boolean isCloseTo(double reach) {
     double secured =
         bestGain.isEmpty()
-            ? draft.secured()
+            ? draft.secured(context.source.hindsight())
             : draft.secured((double) draft.included().reach() + bestGain.getAsDouble());
     return secured >= Proof.PROMISED * reach;
   }

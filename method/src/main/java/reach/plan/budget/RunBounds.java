@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import reach.api.Billing;
 import reach.plan.Bill;
+import reach.plan.Hindsight;
 import reach.plan.check.Proof;
 
 /// Bounds the yardstick's runs by the sizes and prices of the whole pool, so no segment that is off
@@ -12,11 +13,13 @@ import reach.plan.check.Proof;
 final class RunBounds {
   private final Fitter fitter;
   private final Headroom headroom;
+  private final Hindsight hindsight;
 
   /// By worth.
   private final Map<Double, Double> mostAdded = new HashMap<>();
 
-  RunBounds(Fitter fitter, PriceBands bands) {
+  RunBounds(Fitter fitter, PriceBands bands, Hindsight hindsight) {
+    this.hindsight = hindsight;
     this.fitter = fitter;
     headroom = bands.headroom();
   }
@@ -31,7 +34,7 @@ final class RunBounds {
   /// Whether a draft has the promised share of all that the run at a worth could reach. The run by
   /// gain may pick any segment, so its bound holds for every run.
   boolean spares(PricedDraft draft, double worth) {
-    return draft.secured() >= Proof.PROMISED * most(draft, worth);
+    return draft.secured(hindsight) >= Proof.PROMISED * most(draft, worth);
   }
 
   /// The most that the run at a worth could reach.

@@ -87,6 +87,8 @@ record RunScreen(
     private final float[] scores = new float[columns.length];
 
     private final IntArrayList named = new IntArrayList();
+    private final double included = (double) draft.included().reach();
+    private final double open = draft.list().sample.open();
     private int slots = draft.slots();
     private int nextStep;
     private double gain;
@@ -154,9 +156,8 @@ record RunScreen(
       int[] column = columns[place];
       Ledger.Quote quote = ledger.quote(column, price);
       double households = rivals.households()[place];
-      double reached = ((double) draft.included().reach() + gain) / draft.list().sample.open();
       double adds =
-          households * (column.length == 0 ? 1 - reached : (double) quote.gain() / column.length);
+          households * (column.length == 0 ? 1 - (included + gain) / open : (double) quote.gain() / column.length);
       double costs =
           adds * price + households * (double) quote.rebilled() / Math.max(1, column.length);
       var bid = new Run.Step(rivals.segments()[place], adds, price, costs);
@@ -198,7 +199,7 @@ record RunScreen(
       double households = rivalsGain * Math.abs(lead) / (rivalsGain - rivalsCost / run.worth());
       return !named.isEmpty()
           && Math.max(households, gain - run.gain()) > NEGLIGIBLE * draft.reach()
-          && (double) draft.included().reach() + gain > HOPEFUL * draft.reach();
+          && included + gain > HOPEFUL * draft.reach();
     }
   }
 }

@@ -36,7 +36,8 @@ record TieSearch(
     if (all.isPresent()) {
       return onWholeColumns(draft, all.get());
     }
-    Outcome plan = drafter.ordinary(scout.pool(draft.bars(), Tariff.MAX_PRICE), draft);
+    Outcome plan =
+        draft.search().isLoose() ? drafter.ordinary(draft) : drafter.ordinary(scout.pool(draft.bars(), Tariff.MAX_PRICE), draft);
     PricedDraft best = drafter.with(plan.picks(), draft);
     double spread = best.spreadOf(plan.picks());
     double own = draft.spreadOf(draft.picks());
