@@ -9,6 +9,10 @@ import { count, number } from "./text.js";
 /** The search for a budget ends within this factor, or after so many plans. */
 const CLOSE = 1.005;
 const MOST_PLANS = 20;
+/** It also ends once this many times the question's own budget is too little. */
+const HOPELESS = 1.1;
+/** If the plan that ignores prices falls short, budgets of these many times its cost are tried. */
+const TRIED_BUDGETS = [4, 1, 0.5, 0.25];
 
 const percentIn = (goal) => Number(/^(\d{1,3}(?:[.,]\d+)?) ?%$/.exec(goal)?.[1].replace(",", "."));
 
@@ -23,17 +27,43 @@ export async function planGoal({ goal, ...asked }, signal) {
   const widest = { question: { ...asked, exact: true, snapshot: answer.snapshot, cluster: answer.cluster }, answer };
   const target = answer.comparison.target_households;
   const wanted = householdsOf(goal, target);
-  const first = await filled(widest, wanted, plan);
-  if (first.answer.reach < wanted) return { ...first, note: unreached(first, widest.question, wanted, target) };
-  const isPriced = asked.pricing.impressions !== undefined;
+  const unreached = (point, remedy) => ({
+    ...point,
+    note: `The goal of ${count(wanted, "household")} is out of reach. This is the best plan found, and it reaches ${number(point.answer.reach)}. Lower the goal, or ${remedy}.`,
+  });
+  if (wanted > target) return unreached(await filled(widest.question, widest, wanted, plan), "widen the target");
+  const { budget = Infinity, ...pricing } = asked.pricing;
+  const isPriced = pricing.impressions !== undefined;
+  const free = { ...widest.question, pricing };
+  // A plan leaves a margin for its cost, so a budget that it cannot meet the goal with may still pay for the plan that is found without one.
+  let first = await filled(free, budget === Infinity || answer.reach >= wanted ? widest : await plan(free), wanted, plan);
+  if (isPriced) first = await byWeighingPrices(free, first, wanted, plan);
+  if (first.answer.reach < wanted) {
+    const nearest = first.answer.reach <= answer.reach || first.answer.cost > budget ? widest : first;
+    return unreached(nearest, first.answer.segments.length === asked.k ? "allow more segments" : "widen the pool");
+  }
   const best = await (isPriced ? cheapest : shortest)(widest.question, first, wanted, plan);
+  if (!best) return unreached(widest, "raise the budget");
   return { ...best, note: `The goal is ${count(wanted, "household")}. No plan ${isPriced ? "that costs less" : "with fewer picks"} was found to reach it.` };
 }
 
-function unreached({ answer }, { k, pricing }, wanted, target) {
-  const ofMoney = pricing.budget === undefined || answer.pool_exhausted ? "widen the pool" : "raise the budget";
-  const remedy = wanted > target ? "widen the target" : answer.segments.length === k ? "allow more segments" : ofMoney;
-  return `The goal of ${count(wanted, "household")} is out of reach. This is the best plan found, and it reaches ${number(answer.reach)}. Lower the goal, or ${remedy}.`;
+/** Nothing if the budget is less than the included segments cost. */
+async function within(money, question, plan) {
+  if (!(money > 0)) return undefined;
+  return plan({ ...question, pricing: { ...question.pricing, budget: Number(money.toPrecision(5)) } }).catch((problem) => {
+    if (problem.type !== "over-budget") throw problem;
+  });
+}
+
+/** Only a plan with a budget weighs prices, which may lead it to picks that overlap less. */
+async function byWeighingPrices(question, first, wanted, plan) {
+  let best = first;
+  for (const times of TRIED_BUDGETS) {
+    if (best.answer.reach >= wanted) break;
+    const point = await within(times * first.answer.cost, question, plan);
+    if (point?.answer.reach > best.answer.reach) best = point;
+  }
+  return best;
 }
 
 /** The first picks that reach so many households, or else all. */
@@ -47,10 +77,10 @@ function idsOf({ segments }, households = Infinity) {
 }
 
 /** A plan stops where more picks would add little, and a goal may need just those. */
-async function filled(widest, wanted, plan) {
-  const { k, lists, pricing } = widest.question;
-  const asking = (most, changed) => plan({ ...widest.question, k: most, lists: { ...lists, ...changed } });
-  let point = widest;
+async function filled(question, first, wanted, plan) {
+  const { k, lists, pricing } = question;
+  const asking = (most, changed) => plan({ ...question, k: most, lists: { ...lists, ...changed } });
+  let point = first;
   while (point.answer.reach > 0 && point.answer.reach < wanted && point.answer.segments.length < k && pricing.budget === undefined) {
     const picks = idsOf(point.answer);
     const more = await asking(k - picks.length, { include: [], none_of: [...lists.none_of, ...entriesOf(picks)] });
@@ -74,18 +104,28 @@ async function shortest(question, first, wanted, plan) {
   return best;
 }
 
-/** Bisects the budget geometrically. */
+/** The cheapest first picks of a point that reach a goal. Under `lowest` billing, a later pick may lower the cost. */
+function startOf(point, included, wanted) {
+  const { segments } = point.answer;
+  let picks = Math.min(segments.length, Math.max(included, idsOf(point.answer, wanted).length));
+  for (let more = picks + 1; more <= segments.length; more++) if (segments[more - 1].cost < segments[picks - 1].cost) picks = more;
+  return { point, picks, cost: segments[picks - 1].cost };
+}
+
+/** Bisects the budget geometrically. It gives nothing if the question's own pays for no plan found. */
 async function cheapest(question, first, wanted, plan) {
-  let best = first;
+  const limit = question.pricing.budget ?? Infinity;
+  const included = question.lists.include.length;
+  let best = startOf(first, included, wanted);
   let tooLittle = 0;
-  for (let plans = 0; plans < MOST_PLANS && best.answer.cost > CLOSE * tooLittle; plans++) {
-    const { cost, reach } = best.answer;
-    const guess = tooLittle > 0 ? Math.sqrt(tooLittle * cost) : cost * Math.min(0.5, wanted / reach);
-    const point = await plan({ ...question, pricing: { ...question.pricing, budget: Number(guess.toPrecision(5)) } }).catch((problem) => {
-      if (problem.type !== "over-budget") throw problem;
-    });
-    if (point?.answer.reach >= wanted) best = point;
+  for (let plans = 0; plans < MOST_PLANS && best.cost > CLOSE * tooLittle && tooLittle < HOPELESS * limit; plans++) {
+    const guess = tooLittle > 0 ? Math.sqrt(tooLittle * best.cost) : best.cost * Math.min(0.5, wanted / best.point.answer.reach);
+    const point = await within(guess, question, plan);
+    if (point?.answer.reach >= wanted) best = startOf(point, included, wanted);
     else tooLittle = guess;
   }
-  return best;
+  if (best.cost > limit) return undefined;
+  const { point, picks } = best;
+  if (picks === point.answer.segments.length && !(point.question.pricing.budget > limit)) return point;
+  return plan({ ...question, k: picks, lists: { ...question.lists, include: entriesOf(idsOf(point.answer).slice(0, picks)) } });
 }

@@ -4,6 +4,7 @@ import static reach.base.Checks.require;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
 
 /// How many of a target's households a plan should reach.
 ///
@@ -38,10 +39,20 @@ public record Goal(BigDecimal amount, boolean isPercent) {
     return Math.max(1, households.setScale(0, RoundingMode.CEILING).longValueExact());
   }
 
+  /// What keeps a goal out of reach.
+  public enum Limit {
+    TARGET,
+    POOL,
+    PICKS,
+    BUDGET
+  }
+
   /// @param households that the goal came to
   /// @param plan the cheapest or shortest that was found to reach them, or else the one that came
   ///   nearest. Its reach is exact.
-  public record Result(long households, long targetHouseholds, PlanAnswer plan) {
+  /// @param limit null if the goal is reached
+  public record Result(
+      long households, long targetHouseholds, PlanAnswer plan, @Nullable Limit limit) {
     public boolean isReached() {
       return plan.reach() >= households;
     }

@@ -58,7 +58,7 @@ public record Pricing(
     return new Pricing(maxCpm, impressions, billing, budget);
   }
 
-  public Pricing withBudget(BigDecimal budget) {
+  public Pricing withBudget(@Nullable BigDecimal budget) {
     return new Pricing(maxCpm, impressions, billing, budget);
   }
 

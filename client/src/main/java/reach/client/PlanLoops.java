@@ -7,9 +7,12 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import reach.api.BudgetCurve;
 import reach.api.Goal;
 import reach.api.PlanAnswer;
@@ -25,6 +28,14 @@ record PlanLoops(Function<PlanRequest, PlanAnswer> planner) {
   private static final double CLOSE = 1.005;
 
   private static final int MOST_PLANS = 20;
+
+  /// It also ends once this many times the request's own budget is too little.
+  private static final double HOPELESS = 1.1;
+
+  /// If the plan that ignores prices falls short of a goal, budgets of these many times its cost
+  /// are tried.
+  private static final List<Double> TRIED_BUDGETS = List.of(4.0, 1.0, 0.5, 0.25);
+
   private static final MathContext BUDGET_DIGITS = new MathContext(5, RoundingMode.DOWN);
 
   BudgetCurve curve(PlanRequest request, int points) {
@@ -77,11 +88,44 @@ record PlanLoops(Function<PlanRequest, PlanAnswer> planner) {
     long target = requireNonNull(widest.comparison()).targetHouseholds();
     long wanted = goal.householdsOf(target);
     PlanRequest request = pinned(asked.exactly(), widest);
-    PlanAnswer plan = filled(request, widest, wanted);
-    if (plan.reach() >= wanted) {
-      plan = isPriced ? cheapest(request, plan, wanted) : shortest(request, plan, wanted);
+    if (wanted > target) {
+      return new Goal.Result(wanted, target, filled(request, widest, wanted), Goal.Limit.TARGET);
     }
-    return new Goal.Result(wanted, target, plan);
+    BigDecimal budget = asked.pricing().budget();
+    PlanRequest free = request.withPricing(request.pricing().withBudget(null));
+    // A plan leaves a margin for its cost, and stops short of small gains. So a budget that it
+    // cannot meet the goal with may still pay for the plan that is found without one.
+    PlanAnswer first = budget == null || widest.reach() >= wanted ? widest : planner.apply(free);
+    PlanAnswer plan = filled(free, first, wanted);
+    plan = isPriced ? byWeighingPrices(free, plan, wanted) : plan;
+    if (plan.reach() < wanted) {
+      Goal.Limit limit = plan.segments().size() == asked.k() ? Goal.Limit.PICKS : Goal.Limit.POOL;
+      boolean nearer = plan.reach() > widest.reach() && isWithin(plan, budget);
+      return new Goal.Result(wanted, target, nearer ? plan : widest, limit);
+    }
+    if (!isPriced) {
+      return new Goal.Result(wanted, target, shortest(request, plan, wanted), null);
+    }
+    return cheapest(request, plan, wanted)
+        .map(cheapest -> new Goal.Result(wanted, target, cheapest, null))
+        .orElseGet(() -> new Goal.Result(wanted, target, widest, Goal.Limit.BUDGET));
+  }
+
+  private static boolean isWithin(PlanAnswer plan, @Nullable BigDecimal budget) {
+    return budget == null || requireNonNull(plan.cost()).compareTo(budget) <= 0;
+  }
+
+  /// Only a plan with a budget weighs prices, which may lead it to picks that overlap less.
+  private PlanAnswer byWeighingPrices(PlanRequest request, PlanAnswer first, long wanted) {
+    PlanAnswer best = first;
+    for (int i = 0; i < TRIED_BUDGETS.size() && best.reach() < wanted; i++) {
+      long reach = best.reach();
+      best =
+          within(sum(TRIED_BUDGETS.get(i) * costOf(first)), request)
+              .filter(plan -> plan.reach() > reach)
+              .orElse(best);
+    }
+    return best;
   }
 
   /// A plan stops where more picks would add little, and a goal may need just those.
@@ -134,21 +178,54 @@ record PlanLoops(Function<PlanRequest, PlanAnswer> planner) {
     return best;
   }
 
-  /// Bisects the budget geometrically.
-  private PlanAnswer cheapest(PlanRequest request, PlanAnswer first, long wanted) {
-    PlanAnswer best = first;
+  /// Bisects the budget geometrically. It is empty if the request's own pays for no plan found.
+  private Optional<PlanAnswer> cheapest(PlanRequest request, PlanAnswer first, long wanted) {
+    BigDecimal limit = request.pricing().budget();
+    double hopeless = limit == null ? Double.POSITIVE_INFINITY : HOPELESS * limit.doubleValue();
+    Start best = Start.of(first, request.include().size(), wanted);
     double tooLittle = 0;
-    for (int plans = 0; plans < MOST_PLANS && costOf(best) > CLOSE * tooLittle; plans++) {
+    for (int plans = 0;
+        plans < MOST_PLANS && best.cost() > CLOSE * tooLittle && tooLittle < hopeless;
+        plans++) {
       double guess =
           tooLittle > 0
-              ? Math.sqrt(tooLittle * costOf(best))
-              : costOf(best) * Math.min(0.5, (double) wanted / best.reach());
-      BigDecimal budget = new BigDecimal(new BigDecimal(guess, BUDGET_DIGITS).toPlainString());
-      Optional<PlanAnswer> plan = within(budget, request).filter(each -> each.reach() >= wanted);
-      best = plan.orElse(best);
+              ? Math.sqrt(tooLittle * best.cost())
+              : best.cost() * Math.min(0.5, (double) wanted / best.plan.reach());
+      Optional<PlanAnswer> plan =
+          within(sum(guess), request).filter(each -> each.reach() >= wanted);
+      best = plan.map(each -> Start.of(each, request.include().size(), wanted)).orElse(best);
       tooLittle = plan.isPresent() ? tooLittle : guess;
     }
-    return best;
+    if (limit != null && best.cost() > limit.doubleValue()) {
+      return Optional.empty();
+    }
+    BigDecimal tried = requireNonNull(best.plan.question()).pricing().budget();
+    boolean overLimit = limit != null && tried != null && tried.compareTo(limit) > 0;
+    List<String> ids = idsOf(best.plan, Long.MAX_VALUE).subList(0, best.picks);
+    return Optional.of(
+        overLimit || best.picks < best.plan.segments().size()
+            ? planner.apply(request.withPicks(ids.size(), ids))
+            : best.plan);
+  }
+
+  /// The cheapest first picks of a plan that reach a goal. Under `lowest` billing, a later pick may
+  /// lower the cost.
+  private record Start(PlanAnswer plan, int picks) {
+    static Start of(PlanAnswer plan, int included, long wanted) {
+      int fewest = Math.max(included, idsOf(plan, wanted).size());
+      return IntStream.rangeClosed(Math.min(fewest, plan.segments().size()), plan.segments().size())
+          .mapToObj(picks -> new Start(plan, picks))
+          .min(Comparator.comparingDouble(Start::cost))
+          .orElseThrow();
+    }
+
+    double cost() {
+      return requireNonNull(plan.segments().get(picks - 1).cost()).doubleValue();
+    }
+  }
+
+  private static BigDecimal sum(double money) {
+    return new BigDecimal(new BigDecimal(money, BUDGET_DIGITS).toPlainString());
   }
 
   private static double costOf(PlanAnswer plan) {

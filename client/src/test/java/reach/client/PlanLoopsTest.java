@@ -39,6 +39,12 @@ class PlanLoopsTest {
   private final List<PlanRequest> asked = new ArrayList<>();
   private final PlanLoops loops = new PlanLoops(this::plan);
 
+  /// The share of a budget that picks may take, as the real planner leaves a margin.
+  private double spent = 1;
+
+  /// Whether the largest segments come first with a budget, and not without one.
+  private boolean pricesMislead;
+
   @Test
   void aCurvePlansEachBudgetOnOneSnapshotButNoneThatTheIncludedExceed() {
     PlanRequest request =
@@ -82,6 +88,49 @@ class PlanLoopsTest {
     assertThat(loops.goal(PLAIN, Goal.ofHouseholds(TARGET + 1)).plan().reach()).isEqualTo(TARGET);
   }
 
+  @Test
+  void aBudgetIsBlamedOnlyIfMoreMoneyWouldReachTheGoal() {
+    PlanRequest narrow =
+        within(1_000_000).withTarget(new Target(List.of(), List.of(), List.of("40")));
+    assertThat(loops.goal(narrow, Goal.parse("100%")).limit()).isEqualTo(Goal.Limit.POOL);
+    assertThat(loops.goal(within(100).withPicks(2, List.of()), Goal.parse("80")).limit())
+        .isEqualTo(Goal.Limit.PICKS);
+
+    Goal.Result poor = loops.goal(within(384), Goal.parse("55"));
+    assertThat(poor.limit()).isEqualTo(Goal.Limit.BUDGET);
+    assertThat(poor.plan().reach()).isEqualTo(45);
+  }
+
+  @Test
+  void aBudgetThatOnlyJustPaysForAGoalReachesIt() {
+    spent = 0.98;
+    Goal.Result result = loops.goal(within(386), Goal.parse("55"));
+
+    assertThat(result.isReached()).isTrue();
+    assertThat(result.plan().cost()).isEqualTo(new BigDecimal(385));
+    assertThat(result.plan().question().pricing()).isEqualTo(within(386).pricing());
+  }
+
+  @Test
+  void aGoalIsNotOutOfReachIfOnlyAPlanWithABudgetReachesIt() {
+    pricesMislead = true;
+    assertThat(loops.goal(PRICED.withPicks(30, List.of()), Goal.parse("500")).isReached()).isTrue();
+  }
+
+  /// What a budget leaves after the largest segments goes on small ones.
+  @Test
+  void aPlanForAGoalHasNoPicksPastIt() {
+    pricesMislead = true;
+    for (long goal = 30; goal < 200; goal++) {
+      PlanAnswer plan = loops.goal(PRICED, Goal.ofHouseholds(goal)).plan();
+      assertThat(plan.reach()).isBetween(goal, goal + plan.segments().getLast().gain() - 1);
+    }
+  }
+
+  private static PlanRequest within(int budget) {
+    return PRICED.withPricing(PRICED.pricing().withBudget(new BigDecimal(budget)));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "0", "0%", "100.1%", "-5", "0.6", "1,000", "60 %", "%"})
   void aGoalHasOneReading(String text) {
@@ -115,7 +164,10 @@ class PlanLoopsTest {
     Stream<String> others =
         IntStream.rangeClosed(1, SEGMENTS)
             .boxed()
-            .sorted(budget == null ? Comparator.reverseOrder() : Comparator.naturalOrder())
+            .sorted(
+                (budget == null) != pricesMislead
+                    ? Comparator.<Integer>reverseOrder()
+                    : Comparator.<Integer>naturalOrder())
             .map(String::valueOf)
             .filter(id -> !request.target().noneOf().contains(id));
     List<PlanAnswer.Pick> picks = new ArrayList<>();
@@ -124,14 +176,15 @@ class PlanLoopsTest {
     for (String id : Stream.concat(request.include().stream(), others).distinct().toList()) {
       long size = Long.parseLong(id);
       boolean isIncluded = request.include().contains(id);
-      boolean isOver = budget != null && cost + size * size > budget.doubleValue();
+      boolean isOver =
+          budget != null && cost + size * size > (isIncluded ? 1 : spent) * budget.doubleValue();
       if (isOver && isIncluded) {
         throw new Refusal(Reason.OVER_BUDGET, "include costs too much");
       }
       if (!isOver && picks.size() < request.k() && (isIncluded || size > reach / 300)) {
-        picks.add(new PlanAnswer.Pick(id, size, size));
         reach += size;
         cost += size * size;
+        picks.add(new PlanAnswer.Pick(id, size, size, null, null, new BigDecimal(cost)));
       }
     }
     BigDecimal sum = request.pricing().impressions() == null ? null : new BigDecimal(cost);

@@ -58,16 +58,15 @@ final class LoopText {
             isPriced ? "that costs less" : "with fewer picks");
   }
 
-  static String unreached(Goal.Result result, int k) {
+  static String unreached(Goal.Result result) {
     PlanAnswer plan = result.plan();
     String remedy =
-        result.households() > result.targetHouseholds()
-            ? "widen the target"
-            : plan.segments().size() == k
-                ? "raise -k"
-                : requireNonNull(plan.question()).pricing().budget() == null || plan.poolExhausted()
-                    ? "widen the pool"
-                    : "raise --budget";
+        switch (requireNonNull(result.limit())) {
+          case TARGET -> "widen the target";
+          case POOL -> "widen the pool";
+          case PICKS -> "raise -k";
+          case BUDGET -> "raise --budget";
+        };
     return String.format(
         Locale.ROOT,
         "the goal of %s is out of reach: the best plan found reaches %s, or %.1f%% of the target, with %s; lower the goal, or %s",

@@ -268,7 +268,7 @@ public final class PlanCommand implements Callable<Integer> {
   private static void printGoal(Goal.Result result, PlanRequest asked, Goal goal, Form form) {
     if (!result.isReached()) {
       AnswerText.unmatched(result.plan()).ifPresent(Terminal::note);
-      throw new Refusal(Reason.CONFLICT, LoopText.unreached(result, asked.k()));
+      throw new Refusal(Reason.CONFLICT, LoopText.unreached(result));
     }
     if (form == Form.JSON) {
       Terminal.json(SavedPlan.json(result.plan(), asked, goal));

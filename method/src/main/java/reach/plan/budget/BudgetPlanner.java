@@ -139,8 +139,7 @@ final class BudgetPlanner {
     Optional<PricedPlan> plain = Optional.empty();
     if (draft.search().isLoose()) {
       PricedPlan made =
-          PricedPlan.billed(
-              context, counter, drafter.ordinary(draft), /* exact= */ false);
+          PricedPlan.billed(context, counter, drafter.ordinary(draft), /* exact= */ false);
       plain = Optional.of(made).filter(plan -> plan.bill().high() <= tariff.budget());
       if (followed && plain.isPresent() && isLevel(made, draft.reach())) {
         return new PricedPlan(made.outcome(), made.bill(), tariff, /* followsYardstick= */ true);

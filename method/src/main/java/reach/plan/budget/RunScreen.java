@@ -157,7 +157,10 @@ record RunScreen(
       Ledger.Quote quote = ledger.quote(column, price);
       double households = rivals.households()[place];
       double adds =
-          households * (column.length == 0 ? 1 - (included + gain) / open : (double) quote.gain() / column.length);
+          households
+              * (column.length == 0
+                  ? 1 - (included + gain) / open
+                  : (double) quote.gain() / column.length);
       double costs =
           adds * price + households * (double) quote.rebilled() / Math.max(1, column.length);
       var bid = new Run.Step(rivals.segments()[place], adds, price, costs);

@@ -37,7 +37,9 @@ record TieSearch(
       return onWholeColumns(draft, all.get());
     }
     Outcome plan =
-        draft.search().isLoose() ? drafter.ordinary(draft) : drafter.ordinary(scout.pool(draft.bars(), Tariff.MAX_PRICE), draft);
+        draft.search().isLoose()
+            ? drafter.ordinary(draft)
+            : drafter.ordinary(scout.pool(draft.bars(), Tariff.MAX_PRICE), draft);
     PricedDraft best = drafter.with(plan.picks(), draft);
     double spread = best.spreadOf(plan.picks());
     double own = draft.spreadOf(draft.picks());
