@@ -104,7 +104,7 @@ final class Course {
     if (spent > usualLimit && !hasStake.test(worth)) {
       giveUp(worth);
     }
-    return !givenUp.contains(worth);
+    return !givenUp.contains(worth) && !givenUp.contains(draft.search().yardstickAt(worth).worth());
   }
 
   void giveUp(double worth) {

@@ -11,11 +11,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 import reach.plan.Context;
 import reach.plan.Memory;
 import reach.plan.Problem;
@@ -34,12 +32,6 @@ import reach.question.Audience;
 /// own, and the groups sum the households that they cover. A run is left once it ends, or once the
 /// best draft has 95% of what it could reach. See journal/priced-follower.md.
 final class PricedFollower {
-  /// The largest sprint must hold this many times the pairs of a run's picks.
-  private static final int SPRINT_PLANS = 3;
-
-  /// Making a run on whole columns costs about this many pairs for each of its picks'.
-  private static final int RUN_COST = 4;
-
   /// A unit of greedy's work costs as much as so many pairs in a sum.
   private static final double WALK_COST = 2;
 
@@ -47,12 +39,6 @@ final class PricedFollower {
   private static final int PACED_LEGS = 3;
 
   private static final double LEFT_AFTER = 0.5;
-
-  /// There is room for this many times [reach.plan.Budgets#hugePool] rivals once they are counted,
-  /// and this many before.
-  private static final int MOST_RIVALS = 2;
-
-  private static final int MOST_COUNTED = 25;
 
   /// The draft may spend all of the budget, so only a run that reaches this many times as much
   /// replaces it.
@@ -131,61 +117,14 @@ final class PricedFollower {
     PricedDraft draft = course.draft();
     int[] kept = Arrays.stream(SegmentLists.without(wanted, problem.include())).sorted().toArray();
     var sums = new Sums(context, problem.meanDegree());
-    Audience target = problem.audience();
-    double households = target.isEveryone() ? 0 : draft.list().sample.open();
-    Function<List<Run>, RoaringBitmap> passing =
-        some ->
-            RoaringBitmap.or(scout.largeRivals(draft.barsOf(some)), RoaringBitmap.bitmapOf(kept));
-    List<Run> runs =
-        course.admit(
-            course.bounds().openRuns(draft, giants),
-            some -> {
-              double own = costOfRuns(context, draft, some);
-              RoaringBitmap all = Double.isFinite(own) ? passing.apply(some) : new RoaringBitmap();
-              return all.cardinalityExceeds((long) MOST_COUNTED * context.budgets.hugePool())
-                  ? Double.POSITIVE_INFINITY
-                  : own + 2 * sums.cost(households, all.toArray());
-            });
-    if (runs.isEmpty()) {
-      return draft;
-    }
-    int[] counted = passing.apply(runs).toArray();
-    course.spend(sums.cost(households, counted));
-    context.memory.hold(Memory.Use.RACE, (long) Rivals.BYTES_EACH * counted.length);
-    int[] sizes =
-        target.isEveryone()
-            ? sums.inPages(counted, some -> context.source.sizes(some).get())
-            : sums.of(target, households, counted);
-    Function<List<Run>, Rivals> rivalsOf =
-        some -> Rivals.passing(draft.barsOf(some), counted, sizes, fitter.tariff().prices(), kept);
-    runs =
-        course.admit(
-            runs,
-            some -> {
-              Rivals rivals = rivalsOf.apply(some);
-              return rivals.count() > MOST_RIVALS * context.budgets.hugePool()
-                  ? Double.POSITIVE_INFINITY
-                  : costOfRuns(context, draft, some) + sums.cost(draft.reach(), rivals.segments());
-            });
     PricedDraft best =
-        runs.isEmpty()
-            ? draft
-            : new PricedFollower(context, fitter, course, giants, sums, rivalsOf.apply(runs), kept)
-                .follow();
+        new Muster(context, scout, course, sums, fitter.tariff().prices(), kept)
+            .rivalsOf(course.bounds().openRuns(draft, giants))
+            .map(rivals -> new PricedFollower(context, fitter, course, giants, sums, rivals, kept))
+            .map(PricedFollower::follow)
+            .orElse(draft);
     context.memory.hold(Memory.Use.RACE, 0);
     return best;
-  }
-
-  /// The gateway's part in following some runs, which is infinite if it cannot hold their picks.
-  private static double costOfRuns(Context context, PricedDraft draft, List<Run> runs) {
-    double[] pairs =
-        Run.unlike(runs, Run.NEAR).stream()
-            .mapToDouble(run -> draft.pairsOf(draft.picksOf(run)))
-            .toArray();
-    double most = Arrays.stream(pairs).reduce(draft.pairsOf(draft.picks()), Math::max);
-    return SPRINT_PLANS * most > Sprinter.mostPairs(context, draft)
-        ? Double.POSITIVE_INFINITY
-        : RUN_COST * Arrays.stream(pairs).sum();
   }
 
   private PricedDraft follow() {

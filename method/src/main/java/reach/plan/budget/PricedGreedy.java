@@ -168,6 +168,10 @@ final class PricedGreedy {
     return open;
   }
 
+  long pairs() {
+    return list.pairs();
+  }
+
   int slots() {
     return context.problem.slots();
   }

@@ -36,6 +36,9 @@ record Run(
   /// Worths within this factor seldom differ in more than their ties.
   static final double NEAR = 1.25;
 
+  /// The same at a worth just over a price, where a small step changes that price's scores by much.
+  static final double VERY_NEAR = 1.05;
+
   /// @param cost what it adds to that of the earlier steps
   record Step(int segment, double gain, int price, double cost) {
     double score(double worth) {
@@ -68,8 +71,8 @@ record Run(
     return steps.size() >= NEARLY_FULL * slots;
   }
 
-  boolean isNear(Run other, double factor) {
-    return worth <= factor * other.worth && other.worth <= factor * worth;
+  boolean isNear(double other, double factor) {
+    return worth <= factor * other && other <= factor * worth;
   }
 
   /// @param factor by which their worths may differ
@@ -77,7 +80,7 @@ record Run(
     var theirs = new IntOpenHashSet(other.picks());
     double common =
         steps.stream().filter(step -> theirs.contains(step.segment)).mapToDouble(Step::gain).sum();
-    return isNear(other, factor) && common >= COMMON * Math.max(gain, other.gain);
+    return isNear(other.worth, factor) && common >= COMMON * Math.max(gain, other.gain);
   }
 
   /// Some runs, the best first, without those that are like a better one.

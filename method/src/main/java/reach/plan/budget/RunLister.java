@@ -26,26 +26,29 @@ record RunLister(
 
   private static final double FAR_BEHIND = 0.8;
 
-  /// One run is screened for those like it within this factor. At a worth just over a price, a
-  /// small step changes that price's scores by much.
-  private static final double SAME = 1.05;
-
   PricedDraft from(PricedDraft start) {
     PricedDraft draft = start;
     List<Run> runs = bounds.openRuns(draft, giants);
-    double pairs = FIRST_SCREEN * context.budgets.cheapPairs();
-    for (int turn = 0; turn < MOST_TURNS && !runs.isEmpty(); turn++, pairs *= GROWTH) {
+    double wanted = FIRST_SCREEN * context.budgets.cheapPairs();
+    for (int turn = 0; turn < MOST_TURNS && !runs.isEmpty(); turn++, wanted *= GROWTH) {
       Shortlist list = draft.list();
       List<Bar> bars = draft.barsOf(runs);
       if (scout.hasAllRivals(list, bars)) {
         break;
       }
+      // The screen and what it names must fit beside the list.
+      double pairs =
+          Math.min(
+              wanted,
+              Math.max(
+                  context.budgets.cheapPairs(),
+                  (double) (context.budgets.heldPairs() - list.pairs()) / 3));
       double rate = list.sample.rate();
       Optional<int[]> all = scout.allRivals(bars, list.sample.open(), rate, pairs);
       int[] rivals =
           all.isPresent()
               ? all.get()
-              : scout.screenRuns(draft, Run.unlike(runs, SAME), bars, pairs);
+              : scout.screenRuns(draft, Run.unlike(runs, Run.VERY_NEAR), bars, pairs);
       context.memory.hold(Memory.Use.SCREEN, 0);
       if (list.unlisted(rivals).length == 0) {
         break;
@@ -72,7 +75,8 @@ record RunLister(
         .anyMatch(
             run ->
                 earlier.stream()
-                    .noneMatch(old -> old.isNear(run, Run.NEAR) && isNoBetter(run, old, draft)));
+                    .noneMatch(
+                        old -> old.isNear(run.worth(), Run.NEAR) && isNoBetter(run, old, draft)));
   }
 
   /// A run that has found some members of a family may lose reach until it has them all. But one

@@ -277,7 +277,9 @@ final class Scout {
       offers = offers.sizedBy(bySize(households).only(rivals::contains));
     }
     Shortlist columns = seen.columns().orElseThrow().apply(seen.offers().segments());
-    context.memory.grow(Memory.Use.SCREEN, columns.bytes());
+    // The rows are gone. Their columns are held twice, and so are the offers.
+    context.memory.hold(
+        Memory.Use.SCREEN, columns.bytes() + 2L * Offers.BYTES_EACH * offers.segments().length);
     var screen = new RunScreen(context, tariff, fitter.yardstick(), draft, columns, offers);
     List<int[]> named = runs.stream().map(screen::suspects).toList();
     return firstOfEach(named, households, list.sample.rate(), 2 * pairs);

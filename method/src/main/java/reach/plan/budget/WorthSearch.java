@@ -3,10 +3,10 @@ package reach.plan.budget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import reach.plan.SegmentLists;
 
@@ -66,6 +66,9 @@ final class WorthSearch {
   /// A run that has spent this share of its money has little more to buy.
   private static final double SPENT = 0.95;
 
+  /// On a list of more pairs, each run takes about a second.
+  private static final long LONG_LIST = 5_000_000;
+
   private final PricedGreedy greedy;
   private final Worths worths;
   private final double money;
@@ -80,7 +83,7 @@ final class WorthSearch {
   private final List<Run> followed = new ArrayList<>();
 
   /// All of the yardstick's that it has made, by their worths.
-  private final Map<Double, Run> made = new HashMap<>();
+  private final Map<Double, Run> made = new TreeMap<>();
 
   /// The barred run of least worth, or `below` if none was barred.
   private Run above;
@@ -286,8 +289,18 @@ final class WorthSearch {
     }
   }
 
-  /// The yardstick's run at a worth, which is made only once.
+  /// The yardstick's run at a worth, which is made only once. Where a run takes seconds, it also
+  /// stands for those very near it.
   Run yardstickAt(double worth) {
+    if (!made.containsKey(worth) && greedy.pairs() > LONG_LIST) {
+      Optional<Run> near =
+          made.values().stream()
+              .filter(run -> run.isNear(worth, Run.VERY_NEAR))
+              .min(Comparator.comparingDouble(run -> Math.abs(run.worth() - worth)));
+      if (near.isPresent()) {
+        return near.get();
+      }
+    }
     return made.computeIfAbsent(worth, _ -> run(worth, yardstick, /* barredByAny= */ true));
   }
 
@@ -296,6 +309,8 @@ final class WorthSearch {
     return worths
         .tried(worth -> yardstickAt(worth).barred() || giants.bar(yardstickAt(worth)))
         .stream()
+        .map(worth -> yardstickAt(worth).worth())
+        .distinct()
         .map(this::yardstickAt)
         .toList();
   }
