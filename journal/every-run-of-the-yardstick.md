@@ -29,10 +29,22 @@ These are 200 questions of the priced mix on 200M wide pairs with bands, seed 41
 | every run is listed and followed; given picks are replayed without walking rows | 9.7; 39 | 19.0; 193 | about 1.5; 0.8 |
 | a stake for each run; no search of the whole columns after each leg | 9.3; 39 | 17.7; 186 | 1.29; 0.65 |
 | half the usual limit; no second screen for a run that only lost; no names compared among ties | 8.8; 39 | 16.0; 186 | 1.15; 0.73 |
-FINALROW
+| rivals cut in; sprints and walks are charged their cost; a loose plan's ordinary plan is made once | 8.7; 39 | 15.9; 184 | 1.12; 0.68 |
 
 With 80 planners during ingest on 32 quiet cores, one run of each gave 10.5 plans a second against 12.5, a p99 of 16.3 s against 14.7, and a longest wait of 19.4 s against 16.3. None was refused.
 The mean reach fell by 0.1%, since a draft that following confirms is no longer searched again on whole columns.
+
+**Plans of 10,000 picks got dearer.** Nine of them took 1.6 times the CPU, and the worst 34 s against 25 s on the saturated machine. Each run takes about a second there. On lists of over 5M pairs, one run now stands for those within 5% of its worth, which took three of the nine from 30 s to 25 s, against 18 s before.
+
+## Quality
+
+| catalogs | plans | worst |
+|---|---|---|
+| `NetworkCatalog`, 4M pairs, with the first screen | 640 | 98.1% |
+| `NetworkCatalog`, 80M pairs, some with 450,000 tiny segments | 72 | 96.3% |
+| The four kinds that failed, with targets, tails and both billings, 8M pairs | 144 | 98.1% |
+| The same, 80M pairs, on seeds that had no part in any change | 48 | 98.2% |
+| The generators of the test that found them, on a cluster, with new seeds | 237 | 97.1% |
 
 ## What failed
 
