@@ -50,6 +50,7 @@ The mean reach fell by 0.1%, since a draft that following confirms is no longer 
 
 - **Ranking rivals at four stops of a run.** Large topics led at an early stop, though later picks would have taken their households, and copies of one block filled the list. Two of 144 plans had 89% and 91%. Rivals now cut in where the run would meet them, and are bought.
 - **One screen for all worths within 1.25 times.** At a worth of 1,282 a county at 1,000 scored 0.22 a household, and at 1,571 it scored 0.36. A plan had 89%. Screens now part worths at 1.05.
+- **Trusting a screen's lucky topics.** With a screen a third smaller, that plan of 3,000 picks among 400,000 blocks fell to 90% again: topics that showed few reached households spent the replay's money. What a rival adds to their cost is now raised by three deviations, which gave 94.7%, and with the larger screen 97.3%. It is the closest call that is known. The tables above are from before this change.
 - **Charging a sprint one unit a pair, and greedy one a step.** Among look-alikes of 80M pairs, a leg makes one step sure, and plans took up to 86 s of CPU on the saturated machine. They are now charged 4 and 2, and a run is given up after three legs if its pace would use up the allowance. The worst then took 29 s there, of which half went to two ordinary plans that are now one.
 - **Making greedy's walk faster.** It takes 126 ns a row of seven pairs, which looks like waiting for memory. Nothing was changed.
 

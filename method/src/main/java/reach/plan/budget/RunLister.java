@@ -42,7 +42,7 @@ record RunLister(
               wanted,
               Math.max(
                   context.budgets.cheapPairs(),
-                  (double) (context.budgets.heldPairs() - list.pairs()) / 3));
+                  (double) (context.budgets.heldPairs() - list.pairs()) / 2));
       double rate = list.sample.rate();
       Optional<int[]> all = scout.allRivals(bars, list.sample.open(), rate, pairs);
       int[] rivals =

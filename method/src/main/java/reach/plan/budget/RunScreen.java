@@ -41,6 +41,9 @@ record RunScreen(
 
   private static final double HOPEFUL = 0.95;
 
+  /// What a rival adds to the cost of reached households is raised by so many deviations.
+  private static final double LUCK = 3;
+
   /// A guess may be too high, so a segment seems to fit up to this many times the money.
   private static final double MAY_FIT = 1.05;
 
@@ -162,11 +165,22 @@ record RunScreen(
                   ? 1 - (included + gain) / open
                   : (double) quote.gain() / column.length);
       double costs =
-          adds * price + households * (double) quote.rebilled() / Math.max(1, column.length);
+          adds * price
+              + households * likelyRebilled(quote, column.length) / Math.max(1, column.length);
       var bid = new Run.Step(rivals.segments()[place], adds, price, costs);
       double luck = 1 + JITTER * Math.floorMod(rivals.kinds()[place], KINDS) / KINDS;
       scores[place] = fits(bid) ? (float) Math.max(0, luck * bid.score(run.worth())) : 0;
       return bid;
+    }
+
+    /// Of very many rivals, some show few reached households by luck, and would spend all the
+    /// money.
+    private double likelyRebilled(Ledger.Quote quote, int hits) {
+      int reached = hits - quote.gain();
+      double spread =
+          Math.sqrt(
+              (1 - seen.sample.rate()) * quote.gain() / Math.max(1, hits) / Math.max(1, reached));
+      return (double) quote.rebilled() + LUCK * spread * (double) Math.max(0, quote.rebilled());
     }
 
     /// Takes the run's own steps while they score at least so much. They keep their figures, which
@@ -202,7 +216,7 @@ record RunScreen(
       double households = rivalsGain * Math.abs(lead) / (rivalsGain - rivalsCost / run.worth());
       return !named.isEmpty()
           && Math.max(households, gain - run.gain()) > NEGLIGIBLE * draft.reach()
-          && included + gain > HOPEFUL * draft.reach();
+          && included + Math.max(gain, run.gain()) > HOPEFUL * draft.reach();
     }
   }
 }
