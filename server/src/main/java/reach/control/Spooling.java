@@ -35,6 +35,9 @@ final class Spooling {
   /// blocks.
   private static final int MANY_BLOCKS = 10_000;
 
+  /// A log of this size burdens no disk.
+  private static final long SMALL_BYTES = 8 << 20;
+
   private final Host host;
   private CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
   private Deadline nextOrder;
@@ -98,7 +101,7 @@ final class Spooling {
             .allMatch(
                 group ->
                     observation.copies(group).stream().anyMatch(copy -> copy.flushed() >= through));
-    return !behind.isEmpty() && saves && copied
+    return !behind.isEmpty() && saves && copied && !canWaitFor(behind, observation)
         ? Optional.of(
             new SpoolOrder(
                 observation.progress().epoch(),
@@ -106,6 +109,19 @@ final class Spooling {
                 through,
                 behind))
         : Optional.empty();
+  }
+
+  /// While a small log does not grow, replicas that run are left to catch up. A spool would only
+  /// compete with them for a slow link.
+  private static boolean canWaitFor(List<Integer> behind, Observation observation) {
+    BlockPage log = observation.manifest().log();
+    long due = observation.progress().timeMillis() - DUE_MILLIS;
+    return log.blocks().stream()
+            .noneMatch(block -> block.addsPairs() && block.id().bornMillis() > due)
+        && log.blocks().stream().mapToLong(Block::bytes).sum() < SMALL_BYTES
+        && behind.stream()
+            .flatMap(group -> observation.layout().placement(group).keepers().stream())
+            .allMatch(observation.answers()::containsKey);
   }
 
   /// The last snapshot before the first block that was born later. Empty blocks have no age.
