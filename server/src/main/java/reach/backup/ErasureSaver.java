@@ -76,6 +76,10 @@ public final class ErasureSaver implements Loop.Step {
 
   private long mostLacked() {
     BackupPlaces places = lastRead;
+    if (!places.hadPlace() && manifest.layout().view().restore() != null) {
+      // The place that it was restored from gets none until it is taken over.
+      return places.erasures();
+    }
     return places.places().stream().mapToLong(places::lackedBy).max().orElse(0);
   }
 
@@ -87,21 +91,29 @@ public final class ErasureSaver implements Loop.Step {
 
   @Override
   public Duration run() {
+    BackupPlaces places = fetchKeys(Timing.BRIEF_TIMEOUT);
+    attempts.keySet().removeIf(id -> places.find(id).isEmpty());
+    quietUntil.keySet().retainAll(attempts.keySet());
+    for (Place place : places.places()) {
+      if (places.lackedBy(place) > 0) {
+        var _ = attemptsAt(place).request();
+      }
+    }
+    return Timing.IDLE_PERIOD;
+  }
+
+  /// Asks the other gateways for the keys of each place, and returns the places.
+  ///
+  /// @param patience for each place
+  public BackupPlaces fetchKeys(Duration patience) {
     BackupPlaces places;
     // Or it could drop the keys of a place that is just being adopted.
     synchronized (keys) {
       places = read(host.scheduler().after(Timing.ATTEMPT_TIMEOUT));
       keys.keepOnly(places);
     }
-    attempts.keySet().removeIf(id -> places.find(id).isEmpty());
-    quietUntil.keySet().retainAll(attempts.keySet());
-    for (Place place : places.places()) {
-      keys.fetch(place, manifest.allGateways());
-      if (places.lackedBy(place) > 0) {
-        var _ = attemptsAt(place).request();
-      }
-    }
-    return Timing.IDLE_PERIOD;
+    places.places().forEach(place -> keys.fetch(place, manifest.allGateways(), patience));
+    return places;
   }
 
   /// Has the erasures up to a snapshot written, and waits a few seconds for that.
@@ -165,7 +177,7 @@ public final class ErasureSaver implements Loop.Step {
         || !place.isOpen(manifest.layout().view(), System.currentTimeMillis())) {
       return;
     }
-    keys.fetch(place, manifest.allGateways());
+    keys.fetch(place, manifest.allGateways(), Timing.BRIEF_TIMEOUT);
     var failure =
         new Refusal(
             Reason.CONFLICT,

@@ -1,5 +1,6 @@
 package reach.backup;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,6 @@ import reach.io.s3.S3Access;
 import reach.manifest.BackupPlaces;
 import reach.manifest.BackupPlaces.Place;
 import reach.runtime.Host;
-import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
 /// The S3 keys with which a gateway writes erasures. None is ever stored. Those of a place's last
@@ -65,12 +65,12 @@ final class PlaceKeys {
 
   /// Gets the keys of a place's last backup from another gateway, if it lacks them and one has
   /// them.
-  void fetch(Place place, List<Member> gateways) {
+  void fetch(Place place, List<Member> gateways, Duration patience) {
     Held keys = held.get(place.id());
     if (!place.namesBucket() || (keys != null && keys.run() == place.run())) {
       return;
     }
-    Deadline deadline = host.scheduler().after(Timing.BRIEF_TIMEOUT);
+    Deadline deadline = host.scheduler().after(patience);
     byte[] request = Versioned.write(new Request(place.id(), place.run()));
     var replies =
         gateways.stream()

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -27,6 +28,9 @@ import reach.runtime.Versioned;
 /// A voter's part in finding the date: the day that most voters' clocks show. A wrong date deletes
 /// pairs, whether it is ahead or behind, so there is none while no majority agrees.
 public final class DateVote {
+  /// Begins the refusal if the voters that answer show several dates.
+  public static final String DIFFER = "the clocks differ: ";
+
   private static final String OWN = "expiry.own-day";
   private static final String AGREED = "expiry.agreed-day";
 
@@ -80,8 +84,9 @@ public final class DateVote {
       votes.forEach((voter, vote) -> dates.put(voter, Days.dateOf(vote.day)));
       throw new Refusal(
           Reason.UNAVAILABLE,
-          "most of the %d voters must agree on the date, but their clocks show only %s"
-              .formatted(voters.size(), dates));
+          "%smost of the %d voters must agree on the date, but their clocks show only %s"
+              .formatted(
+                  Set.copyOf(dates.values()).size() > 1 ? DIFFER : "", voters.size(), dates));
     }
     return agreed.resultNow();
   }

@@ -3,9 +3,11 @@ package reach.expiry;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import reach.base.Deadline;
@@ -87,14 +89,33 @@ public final class ExpiryClient {
 
   /// The date for a report, if any rule depends on it. Where the voters do not tell it in time, it
   /// is the last that they told.
-  public Optional<VotedDate> dateForReport(Deadline deadline) {
+  Optional<VotedDate> dateForReport(Deadline deadline) {
+    return dateForReport(deadline, _ -> {});
+  }
+
+  private Optional<VotedDate> dateForReport(Deadline deadline, Consumer<Refusal> onRefusal) {
     try {
       return reads.get(deadline).rules().isEmpty()
           ? Optional.empty()
           : trustedDate().or(() -> Optional.of(votes.get(deadline)));
-    } catch (Refusal _) {
+    } catch (Refusal refusal) {
+      onRefusal.accept(refusal);
       return lastDate().filter(last -> !last.state().rules().isEmpty());
     }
+  }
+
+  /// For the cluster's status.
+  public List<String> warnings(Deadline deadline) {
+    List<String> warnings = new ArrayList<>();
+    Consumer<Refusal> onRefusal =
+        refusal -> {
+          if (refusal.detail().contains(DateVote.DIFFER)) {
+            warnings.add(
+                "Batches under a rule of expiry are refused, as %s.".formatted(refusal.detail()));
+          }
+        };
+    dateForReport(deadline, onRefusal).ifPresent(date -> warnings.addAll(date.warnings()));
+    return warnings;
   }
 
   /// Lets pairs expire by a date that has jumped. It must be the one that the voters show now, so a

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.backup.ErasureSaver;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.cluster.Member;
@@ -16,7 +17,8 @@ import reach.runtime.Timing;
 import reach.solver.Routes;
 
 /// What a gateway does before it reports ready: it reads every name, and connects to the log and
-/// shard nodes that it will call, so that the first requests pay for neither.
+/// shard nodes that it will call, so that the first requests pay for neither. It also fetches the
+/// keys of the backups' places, since the gateway that has them may be restarted next.
 final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
@@ -24,16 +26,24 @@ final class WarmUp implements AutoCloseable {
   private volatile boolean done;
 
   private WarmUp(
-      Dictionary dictionary, ManifestClient manifest, Routes routes, Transport transport) {
+      Dictionary dictionary,
+      ManifestClient manifest,
+      Routes routes,
+      Transport transport,
+      ErasureSaver erasures) {
     thread =
         Thread.ofVirtual()
             .name("warm-up")
-            .unstarted(() -> run(dictionary, manifest, routes, transport));
+            .unstarted(() -> run(dictionary, manifest, routes, transport, erasures));
   }
 
   static WarmUp start(
-      Dictionary dictionary, ManifestClient manifest, Routes routes, Transport transport) {
-    WarmUp warmUp = new WarmUp(dictionary, manifest, routes, transport);
+      Dictionary dictionary,
+      ManifestClient manifest,
+      Routes routes,
+      Transport transport,
+      ErasureSaver erasures) {
+    WarmUp warmUp = new WarmUp(dictionary, manifest, routes, transport, erasures);
     warmUp.thread.start();
     return warmUp;
   }
@@ -43,9 +53,13 @@ final class WarmUp implements AutoCloseable {
   }
 
   private void run(
-      Dictionary dictionary, ManifestClient manifest, Routes routes, Transport transport) {
+      Dictionary dictionary,
+      ManifestClient manifest,
+      Routes routes,
+      Transport transport,
+      ErasureSaver erasures) {
     try {
-      while (!catchUp(dictionary, manifest)) {
+      while (!catchUp(dictionary, manifest, erasures)) {
         Thread.sleep(Retry.LATER);
       }
     } catch (InterruptedException _) {
@@ -62,10 +76,12 @@ final class WarmUp implements AutoCloseable {
     done = CompletableFuture.allOf(pings).handle((_, _) -> true).join();
   }
 
-  private static boolean catchUp(Dictionary dictionary, ManifestClient manifest) {
+  private static boolean catchUp(
+      Dictionary dictionary, ManifestClient manifest, ErasureSaver erasures) {
     try {
       manifest.head(Deadline.after(Timing.ATTEMPT_TIMEOUT));
       dictionary.sync(Deadline.after(Timing.ATTEMPT_TIMEOUT));
+      var _ = erasures.fetchKeys(Timing.ATTEMPT_TIMEOUT);
       return true;
     } catch (Refusal refusal) {
       LOG.info(

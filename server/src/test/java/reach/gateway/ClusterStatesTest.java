@@ -187,6 +187,17 @@ class ClusterStatesTest extends WithStores {
     }
   }
 
+  @Test
+  void theStatusSaysThatChangesAreRefusedForLackOfLogNodes() {
+    assertThat(server.get("/v1/status").body()).doesNotContain("too few log nodes");
+    List<String> silent = List.of("n0", "n1", "n2");
+    server
+        .backend
+        .manifest()
+        .hear(new Bulletin("n0", Progress.START, 0, silent, false, null, null));
+    assertThat(server.get("/v1/status").body()).contains("too few log nodes");
+  }
+
   @ParameterizedTest
   @MethodSource("calls")
   void aRestoreHoldsBackAllButTheOperatorsCalls(Call call) {

@@ -63,6 +63,16 @@ class DateJumpTest extends WithStores {
     assertThat(server.get("/v1/history").body()).containsOnlyOnce("confirmed the date 2027-01-17");
   }
 
+  @Test
+  void theStatusSaysWhenTheVotersDatesDiffer() throws IOException {
+    begin(FormatLevel.NEWEST);
+    showDay(1);
+    server.votersDatesDiffer = true;
+    assertThat(warnings()).singleElement().asString().contains("are refused", "no two agree");
+    server.votersDatesDiffer = false;
+    assertThat(warnings()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {FormatLevel.SECOND, FormatLevel.THIRD})
   void clocksThatAreMendedInTimeCostNothingAndNeedNoConfirmation(int level) throws IOException {

@@ -129,6 +129,7 @@ public final class TestGateway implements AutoCloseable, Queries {
   volatile LocalDate today = LocalDate.of(2027, 1, 10);
 
   volatile int ownClockAheadDays;
+  volatile boolean votersDatesDiffer;
 
   /// It makes a step only when a test runs it.
   Sweeper sweeper;
@@ -218,7 +219,12 @@ public final class TestGateway implements AutoCloseable, Queries {
             manifest,
             host.scheduler(),
             () -> today.plusDays(ownClockAheadDays).atTime(12, 0).toInstant(ZoneOffset.UTC),
-            _ -> new DateVote.Reading(Days.of(today), Long.MAX_VALUE));
+            _ -> {
+              if (votersDatesDiffer) {
+                throw new Refusal(Reason.UNAVAILABLE, DateVote.DIFFER + "no two agree");
+              }
+              return new DateVote.Reading(Days.of(today), Long.MAX_VALUE);
+            });
     startSweeper =
         () ->
             new Sweeper(

@@ -51,6 +51,7 @@ class ErasureAfterBackupIT extends WithCluster {
     // A copy that was restored for a trial must not write to the real cluster's place.
     assertThat(erase("a-2").savedForRestore()).isNull();
     assertThat(status()).contains("No place has the 1 erasure");
+    await().atMost(WAIT).until(() -> get(0, "/metrics").body().contains("erasures_unsaved 1"));
     run("backup", "--to", place, "--take-over").succeeded();
     assertThat(erase("b-2").savedForRestore()).isTrue();
     Outcome.of("prune", place, "--keep", 1).succeeded();
@@ -171,6 +172,22 @@ class ErasureAfterBackupIT extends WithCluster {
         awaitHealthy();
         assertThat(erase(node, "erased at " + node).savedForRestore()).isTrue();
       }
+    }
+  }
+
+  /// No erasure between the restarts makes a gateway fetch them.
+  @Test
+  void keysOutliveARollThatWaitsOnlyForTheStatus() throws Exception {
+    try (var s3 = new S3Server(temp.resolve("s3"))) {
+      up("--port", TestPorts.reserve(), "--nodes", 3).succeeded();
+      ingest("a");
+      withKeys(s3.environment(), "backup", "--to", BUCKET).succeeded();
+      for (int node : gateways().reversed()) {
+        kill(node);
+        start(node);
+        awaitHealthy();
+      }
+      assertThat(erase("a-1").savedForRestore()).isTrue();
     }
   }
 

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -64,10 +66,30 @@ class LauncherIT {
     Outcome.ofProcess(temp, "tar", "-xzf", archive, "--strip-components=1").succeeded();
     Files.writeString(temp.resolve("hosts"), "127.0.0.1:" + TestPorts.reserve() + "\n");
     Outcome.ofProcess(temp, "./reach", "configure", "--hosts=hosts", "--dir=cluster").succeeded();
-    Outcome.ofProcess(temp, "./reach", "prepare").succeeded();
+    Path unpacked = Files.createDirectory(temp.resolve("unpacked"));
+    var untouched = FileTime.fromMillis(0);
+    Files.setLastModifiedTime(unpacked, untouched);
+    var options = Map.of("REACH_JAVA_OPTIONS", "-Djava.io.tmpdir=" + unpacked);
+    Outcome.ofProcess(options, temp, "./reach", "prepare").succeeded();
+    assertThat(Files.getLastModifiedTime(unpacked)).isGreaterThan(untouched);
     String cached = logOfAStart("-Xlog:aot=info");
     assertThat(cached).contains(CACHED, "Using AOT-linked classes: true");
     assertThat(cached.contains(VECTORS)).isEqualTo(Simd.ENABLED);
+
+    assertThat(logOfAStart("-Xshare:off")).doesNotContain(CACHED);
+    List<String> unshared =
+        List.of(
+            "./reach",
+            "up",
+            "--dir=unshared",
+            "--nodes=1",
+            "--port=" + TestPorts.reserve(),
+            "--java-option=-Xshare:off");
+    try {
+      Outcome.ofProcess(temp, unshared.toArray()).succeeded();
+    } finally {
+      Outcome.ofProcess(temp, "./reach", "down", "--dir=unshared");
+    }
 
     Path jar = temp.resolve("lib/reach.jar");
     FileTime built = Files.getLastModifiedTime(jar);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
@@ -37,16 +38,32 @@ class FreshCountTest {
     PlanRequest request =
         HardCatalog.addOwnersAndRenters(data, 20, 50, 10_000).getFirst().request();
     PairSource source = data.source();
-    List<Arc> counted = new ArrayList<>();
+    List<List<Arc>> counted = new ArrayList<>();
     try (OneProcess product = new OneProcess(dir, new Sharding(3, 3))) {
       product.add(List.of(batchOf(source)));
       var query = new PlanQuery(request, new SourceNames(source));
       product.answer(new Watched(query, counted), SketchSpec.DEFAULT);
     }
-    Arc circle = Arc.whole(SketchSpec.DEFAULT.seed());
-    List<Long> starts =
-        counted.stream().map(arc -> circle.hashOf(arc.start())).filter(at -> at > 0).toList();
+    List<Long> starts = counted.stream().flatMap(arcs -> startOf(arcs).stream()).toList();
     assertThat(starts).as("where the second samples start").hasSizeGreaterThan(1).isSorted();
+  }
+
+  /// Where the stretch begins that one round's counts scale up, in millionths of the circle. Its
+  /// teeth are spread evenly from there to the circle's end.
+  private static Optional<Long> startOf(List<Arc> arcs) {
+    Arc circle = Arc.whole(SketchSpec.DEFAULT.seed());
+    double[] teeth =
+        arcs.stream()
+            .mapToDouble(arc -> (double) circle.hashOf(arc.start()) / Arc.CIRCLE)
+            .filter(at -> at > 0)
+            .distinct()
+            .sorted()
+            .toArray();
+    if (teeth.length == 0) {
+      return Optional.empty();
+    }
+    double start = teeth.length == 1 ? teeth[0] : 1 - (teeth[1] - teeth[0]) * teeth.length;
+    return Optional.of(Math.round(1e6 * start));
   }
 
   private static PairBatch batchOf(PairSource source) {
@@ -60,7 +77,7 @@ class FreshCountTest {
     return batch;
   }
 
-  private record Watched(PlanQuery query, List<Arc> counted) implements Query<PlanAnswer> {
+  private record Watched(PlanQuery query, List<List<Arc>> counted) implements Query<PlanAnswer> {
     @Override
     public RoaringBitmap segments() {
       return query.segments();
@@ -77,12 +94,13 @@ class FreshCountTest {
     }
   }
 
-  private record Noting(Shards shards, List<Arc> counted) implements Shards.Filter {
+  private record Noting(Shards shards, List<List<Arc>> counted) implements Shards.Filter {
     @Override
     public List<Reply> ask(List<Question> questions) {
+      counted.add(new ArrayList<>());
       for (Question question : questions) {
         if (question instanceof Question.Count count) {
-          counted.add(count.arc());
+          counted.getLast().add(count.arc());
         }
       }
       return shards.ask(questions);

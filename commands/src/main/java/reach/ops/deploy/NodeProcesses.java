@@ -1,5 +1,6 @@
 package reach.ops.deploy;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reach.base.Deadline;
@@ -52,6 +54,17 @@ public final class NodeProcesses {
     return nodes;
   }
 
+  /// The launcher names them if `reach prepare` has made a cache, and the options that bar it.
+  private static List<String> cacheOptions(Path folder) throws IOException {
+    String options = System.getenv("REACH_CACHE_OPTIONS");
+    String conflicts = System.getenv("REACH_CACHE_CONFLICTS");
+    if (options == null || conflicts == null) {
+      return List.of();
+    }
+    String own = Files.readString(folder.resolve(JvmOptions.NAME), ISO_8859_1);
+    return Pattern.compile(conflicts).matcher(own).find() ? List.of() : options.lines().toList();
+  }
+
   /// Starts a node that outlives this process, and returns its pid.
   public static long start(Path folder) throws IOException, InterruptedException {
     Path log = folder.resolve(LOG_NAME);
@@ -60,8 +73,7 @@ public final class NodeProcesses {
     }
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     List<String> command = new ArrayList<>(List.of("bash", "-c", DETACH, "reach", java));
-    // The launcher sets this if `reach prepare` has made a cache.
-    System.getenv().getOrDefault("REACH_CACHE_OPTIONS", "").lines().forEach(command::add);
+    command.addAll(cacheOptions(folder));
     command.addAll(
         List.of(MODULE_ACCESS, "@" + JvmOptions.NAME, MAIN_CLASS, "node", folder.toString()));
     ProcessBuilder builder =

@@ -5,7 +5,6 @@ import static reach.base.Checks.require;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import reach.api.RegroupingStatus;
@@ -15,7 +14,6 @@ import reach.base.Deadline;
 import reach.base.Scope;
 import reach.cluster.Member;
 import reach.cluster.VoterSet;
-import reach.expiry.VotedDate;
 import reach.gateway.change.BatchOptions;
 import reach.gateway.change.ChangeIds;
 import reach.gateway.change.Idempotency;
@@ -233,8 +231,13 @@ public record ControlRoutes(Backend backend, ClusterName cluster) {
       status = status.forATeam();
     }
     Deadline briefly = exchange.deadline().atMost(Timing.QUICK_TIMEOUT);
-    Optional<VotedDate> date = backend.dating().expiry().dateForReport(briefly);
-    return Reply.ok(status.withWarnings(date.map(VotedDate::warnings).orElse(List.of())));
+    if (backend.manifest().lacksLogNodes()) {
+      status =
+          status.withWarnings(
+              List.of(
+                  "Changes are refused, as too few log nodes answer. Start, undrain or add log nodes, or drain those that are gone for good."));
+    }
+    return Reply.ok(status.withWarnings(backend.dating().expiry().warnings(briefly)));
   }
 
   private Administration administration() {

@@ -143,6 +143,20 @@ class FormatsTest {
   }
 
   @Test
+  void damageToTheSpareIndexIsFoundUntilTheStoreIsOpened() throws IOException {
+    write(dir, 1);
+    LsmStore.open(dir, IDENTITY).close();
+    Path spare = dir.resolve("index.spare");
+    byte[] bytes = Files.readAllBytes(spare);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(spare, bytes);
+    assertRefused(Reason.DAMAGED, () -> LsmStore.verify(dir, IDENTITY));
+
+    LsmStore.open(dir, IDENTITY).close();
+    LsmStore.verify(dir, IDENTITY);
+  }
+
+  @Test
   void readRefusesDamageToTheBytesThatItUses() throws IOException {
     write(dir, 1);
     try (Store store = LsmStore.open(dir, IDENTITY)) {

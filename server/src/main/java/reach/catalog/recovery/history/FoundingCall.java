@@ -53,11 +53,13 @@ public record FoundingCall(Host host) {
             host.scheduler().after(Timing.ATTEMPT_TIMEOUT));
     try {
       return Versioned.read(host.hedger().callOne(host.voters().all(), call), Reply.class);
-    } catch (Refusal _) {
+    } catch (Refusal refusal) {
       return new Reply(
           Reason.UNAVAILABLE,
-          "the catalog has no leader yet. A new cluster needs all its voters to run: "
-              + String.join(" ", host.voters().all().stream().map(Member::name).toList()));
+          "the catalog has no leader yet, or this gateway cannot reach it (%s). A new cluster needs all its voters to run: %s"
+              .formatted(
+                  refusal.detail(),
+                  String.join(" ", host.voters().all().stream().map(Member::name).toList())));
     }
   }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import reach.store.engine.state.Folder;
 import reach.store.file.Disk;
+import reach.wire.Checksum;
 
 /// A second copy of the index, which no other replica could give. It also holds the room of the
 /// next index, against other programs too.
@@ -17,6 +18,18 @@ public record SpareIndex(Folder folder) {
       if (!Files.notExists(file)) {
         folder.disk().delete(file);
       }
+    }
+  }
+
+  /// Refuses one that is damaged. A crash may have left none, or an empty one.
+  public void verify() throws IOException {
+    Path file = folder.spareIndexFile();
+    if (Files.exists(file) && Files.size(file) > 0) {
+      var _ =
+          Checksum.unseal(
+              Files.readAllBytes(file),
+              "the spare index of %s, which its node writes again at a start,"
+                  .formatted(folder.identity()));
     }
   }
 
