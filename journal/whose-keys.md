@@ -4,7 +4,7 @@ A key's name and a load's ID are signed with the sender's salt. A subject's salt
 
 ## Across the upgrade
 
-Gateways of 0.9.0 look a key up under the old name, so level 9 keeps that, with its fault. At the upgrade the catalog stores the grants in force, and when the last older key will be forgotten. Until then a gateway asks which of a key's possible names is known, and uses that one. The names are those for the JWT's groups under the stored grants, and for those groups with any one more or fewer.
+Gateways of 0.9.0 look a key up under the old name, so level 9 keeps that, with its fault. At the upgrade the catalog stores the grants in force, and when the last older key will be forgotten. Until then a gateway asks which of a key's possible names is known, and uses that one. The names are those for the JWT's groups under the stored grants, and for those groups with any one more, one fewer, or one in place of another. The first version lacked that last case, and an independent test of it had a retried deletion take 1,000 later pairs. Still missed are a grant that changed before the upgrade, two moves, and a move from no prefixes to some.
 
 Looking up and then writing would race with a copy that was read at level 9 and is still on its way. So from level 10 the catalog refuses a subject's request that does not say that it was named the new way. The old names are then a fixed set, and every copy finds the same.
 

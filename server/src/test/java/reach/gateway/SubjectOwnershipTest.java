@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.Headers;
 import reach.manifest.Command;
 import reach.wire.FormatLevel;
@@ -126,6 +127,25 @@ class SubjectOwnershipTest extends WithSignOn {
     json(fillAndCommit(load, "acme"), 200);
     problem(call("DELETE /v1/loads/" + unsigned, issuer.jwt("bob", "producers"), ""), 403);
     assertThat(json(add("3", "acme"), 200)).as("a team's own key").isNotEqualTo(withoutPrefixes);
+  }
+
+  @Test
+  void aKeyFromBeforeTheUpgradeOutlastsAMoveToAnotherGroup() throws IOException {
+    goBackToTheThirdLevel();
+    json(set(GRANTS + ",{'group':'agency','role':'producer','prefixes':['acme/','b/']}", ""), 200);
+    JsonNode first = json(add("k", "acme"), 200);
+    upgrade();
+    assertThat(json(add("k", "agency"), 200)).isEqualTo(first);
+  }
+
+  @Test
+  @ExpectedToFail("nothing records the grants from before the upgrade's moment")
+  void aKeyOutlastsAGrantThatChangedBeforeTheUpgrade() throws IOException {
+    goBackToTheThirdLevel();
+    JsonNode first = json(add("k", "acme"), 200);
+    json(set(WIDER, ""), 200);
+    upgrade();
+    assertThat(json(add("k", "acme"), 200)).isEqualTo(first);
   }
 
   @Test

@@ -135,6 +135,14 @@ public record ErasureLog(Archive archive) {
         .toList();
   }
 
+  /// Whether one of these backups lists an entry's households.
+  boolean isCovered(String entry, List<ListName> lists) {
+    return ErasureReceipt.allIn(archive).stream()
+        .anyMatch(
+            receipt ->
+                receipt.entry().equals(entry) && lists.stream().anyMatch(receipt::isCoveredBy));
+  }
+
   Refusal refusalOf(ErasureReceipt lost) {
     return archive.damaged(
         "both copies of erasures/%s, which %s names, are missing"

@@ -144,8 +144,7 @@ public final class LaterErasures {
     }
     useCarried(use, taken);
     var log = new ErasureLog(archive);
-    for (ErasureReceipt lost :
-        log.lost(Stream.concat(Stream.of(restored), later.stream()).toList())) {
+    for (ErasureReceipt lost : log.lost(used())) {
       skipOrRefuse("the erasures since a backup", false, log.refusalOf(lost));
     }
     if (!lists.contains(restored)) {
@@ -182,7 +181,12 @@ public final class LaterErasures {
         .forEach(erase);
   }
 
-  /// Empty if the entry has been pruned, or is skipped.
+  /// The backups whose erasures it takes.
+  private List<ListName> used() {
+    return Stream.concat(Stream.of(restored), later.stream()).toList();
+  }
+
+  /// Empty if the entry has been pruned, is skipped, or cannot be read and is in a backup.
   private Optional<ErasureLog.Entry> read(ErasureLog log, String name) {
     try {
       Optional<ErasureLog.Entry> entry = log.read(name);
@@ -193,7 +197,10 @@ public final class LaterErasures {
       }
       return entry;
     } catch (Refusal cause) {
-      skipOrRefuse("the erasures since a backup", readableEntries.contains(name), cause);
+      boolean wasReadable = readableEntries.contains(name);
+      if (wasReadable || !log.isCovered(name, used())) {
+        skipOrRefuse("the erasures since a backup", wasReadable, cause);
+      }
       return Optional.empty();
     }
   }

@@ -162,6 +162,19 @@ class ErasureLogTest {
   }
 
   @Test
+  void aBackupAlsoMendsDamageToBothCopies() throws IOException {
+    erase("a");
+    erase("b");
+    for (Path copy : copies()) {
+      Files.writeString(copy, "damage");
+    }
+    assertThatThrownBy(() -> logged(later(false))).hasMessageContaining("checksum");
+
+    backUp(2, "a", "b");
+    assertThat(logged(later(false))).containsExactlyInAnyOrderElementsOf(households("a", "b"));
+  }
+
+  @Test
   void nothingIsWrittenUnderAnAbsentMount() throws IOException {
     Files.move(place, temp.resolve("away"));
     assertThatThrownBy(() -> erase("a")).hasMessageContaining("cannot use");

@@ -21,6 +21,9 @@ import reach.manifest.SignOn.Grant;
 /// @param former those that it may have had before the upgrade
 /// @param formerKeysEndMillis by the catalog's time. No key of theirs is remembered after it.
 public record Owner(Signer signer, Supplier<List<Signer>> former, long formerKeysEndMillis) {
+  /// Each is one more key to look up.
+  private static final int MOST_MOVES = 1_000;
+
   static Owner of(Signer signer) {
     return new Owner(signer, List::of, 0);
   }
@@ -49,15 +52,22 @@ public record Owner(Signer signer, Supplier<List<Signer>> former, long formerKey
     return fits.test(signer) || former.get().stream().anyMatch(fits);
   }
 
-  /// Nothing records which groups it was in, so it may have joined or left any one since. But the
-  /// shared keys are its own only if one of its present groups had no prefixes.
+  /// Nothing records which groups it was in, so it may have joined one since, left one, or both.
+  /// But the shared keys are its own only if one of its present groups had no prefixes.
   private static List<Signer> formerSigners(Identity identity, List<Grant> grants) {
     Predicate<Grant> held = grant -> identity.groups().contains(grant.group());
-    Stream<Predicate<Grant>> butForOneGroup =
+    Stream<Predicate<Grant>> butForOneGroup = grants.stream().map(changed -> butFor(changed, held));
+    Stream<Predicate<Grant>> beforeAMove =
         grants.stream()
-            .map(changed -> grant -> held.test(grant) != grant.group().equals(changed.group()));
+            .filter(held)
+            .flatMap(
+                joined ->
+                    grants.stream()
+                        .filter(held.negate())
+                        .map(left -> butFor(left, butFor(joined, held))))
+            .limit(MOST_MOVES);
     boolean hadAll = grants.stream().filter(held).anyMatch(grant -> grant.prefixes() == null);
-    return Stream.concat(Stream.of(held), butForOneGroup)
+    return Stream.concat(Stream.concat(Stream.of(held), butForOneGroup), beforeAMove)
         .map(had -> grants.stream().filter(had).toList())
         .filter(had -> !had.isEmpty())
         .map(Grant::scopeOf)
@@ -65,6 +75,10 @@ public record Owner(Signer signer, Supplier<List<Signer>> former, long formerKey
         .map(scope -> byPrefixes(identity, scope))
         .distinct()
         .toList();
+  }
+
+  private static Predicate<Grant> butFor(Grant changed, Predicate<Grant> held) {
+    return grant -> held.test(grant) != grant.group().equals(changed.group());
   }
 
   private static Signer byPrefixes(Identity identity, Scope scope) {

@@ -92,10 +92,12 @@ final class ChangeHistory {
   private record Client(long sender, long number) {}
 
   /// @param before as in [Origin], of its first batch. Without it the bytes end sooner.
+  /// @param client that of its batches, or 0 if it has those of several, or none
   private record Entry(
       long wallMillis,
       Sender sender,
       @Nullable Long before,
+      long client,
       long snapshot,
       long batches,
       ChangeSummary summary) {
@@ -115,6 +117,7 @@ final class ChangeHistory {
       out.writeText(requireNonNullElse(summary.detail(), ""));
       if (before != null) {
         out.writeVarint(snapshot - before);
+        out.writeLong(client);
       }
       return out.toBytes();
     }
@@ -142,7 +145,8 @@ final class ChangeHistory {
               pairs < 0 ? null : pairs,
               detail.isEmpty() ? null : detail);
       Long before = in.hasMore() ? snapshot - in.readVarint() : null;
-      return new Entry(wallMillis, sender, before, snapshot, batches, summary);
+      long client = before == null ? 0 : in.readLong();
+      return new Entry(wallMillis, sender, before, client, snapshot, batches, summary);
     }
 
     /// Reads only the start of the bytes, since the catalog waits while a page is sought.
@@ -162,12 +166,12 @@ final class ChangeHistory {
           requireNonNullElse(earlier.summary.pairs(), 0L) + requireNonNullElse(summary.pairs(), 0L);
       var sum = new ChangeSummary(ChangeSummary.BATCHES, prefixes, null, pairs, null);
       return new Entry(
-          wallMillis, sender, earlier.before, snapshot, earlier.batches + batches, sum);
+          wallMillis, sender, earlier.before, client, snapshot, earlier.batches + batches, sum);
     }
 
     /// Stays the same as an entry of batches grows.
     long tag() {
-      return Hashing.xxh3_64().hashLongLongToLong(sender.id, requireNonNull(before))
+      return Hashing.xxh3_64().hashLongLongLongToLong(sender.id, requireNonNull(before), client)
           >>> Integer.SIZE;
     }
 
@@ -228,7 +232,8 @@ final class ChangeHistory {
       entries.replaceAll(
           (_, bytes) -> {
             Entry old = Entry.of(bytes);
-            return new Entry(now, old.sender, old.before, old.snapshot, old.batches, old.summary)
+            return new Entry(
+                    now, old.sender, old.before, old.client, old.snapshot, old.batches, old.summary)
                 .toBytes();
           });
       writers.replaceAll((_, writer) -> new Writer(now, writer.batchEntry));
@@ -260,9 +265,17 @@ final class ChangeHistory {
     long number = entries.isEmpty() ? 1 : entries.lastKey() + 1;
     boolean isBatch = summary.action().equals(ChangeSummary.BATCHES);
     Long before = origin == null ? null : origin.before;
-    var entry = new Entry(wallMillis, sender, before, snapshot, isBatch ? 1 : 0, summary);
     long shared = writers.getOrDefault(sender.name, new Writer(0, 0)).batchEntry;
     Client client = isBatch && origin != null ? keptApart(sender, origin.client) : null;
+    var entry =
+        new Entry(
+            wallMillis,
+            sender,
+            before,
+            client == null ? 0 : client.number,
+            snapshot,
+            isBatch ? 1 : 0,
+            summary);
     long open = client == null ? shared : requireNonNullElse(commands.put(client, number), 0L);
     if (isBatch && entries.containsKey(open)) {
       Entry earlier = Entry.of(requireNonNull(entries.get(open)));

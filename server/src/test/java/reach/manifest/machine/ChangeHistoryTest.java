@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import reach.api.HistoryPage;
 import reach.manifest.ChangeSummary;
@@ -97,6 +98,28 @@ class ChangeHistoryTest {
     }
     assertThat(all()).hasSize(ChangeHistory.MOST_COMMANDS_IN_A_MINUTE + 1);
     assertThat(all().stream().mapToLong(HistoryPage.Entry::pairs).sum()).isEqualTo(100);
+  }
+
+  @Test
+  void pagesListEachClientOnceThoughTheirFirstBatchesShareABlock() {
+    history.stamp(MINUTE, true);
+    for (long client = 1; client <= 6; client++) {
+      history.add(Sender.FOUNDING, batch("a/", client), 1, new Origin(0, client));
+    }
+    List<Long> rows = new ArrayList<>();
+    List<Long> cursor = List.of(Long.MAX_VALUE);
+    for (int pages = 0; pages < 10 && !cursor.isEmpty(); pages++) {
+      List<Long> owed = cursor.subList(1, cursor.size());
+      HistoryPage page =
+          history.page(
+              new Command.ReadHistory(null, Long.MIN_VALUE, "", cursor.getFirst(), 2, owed));
+      page.entries().forEach(entry -> rows.add(entry.pairs()));
+      cursor =
+          page.next() == null
+              ? List.of()
+              : Stream.of(page.next().split("-")).map(Long::valueOf).toList();
+    }
+    assertThat(rows).containsExactly(6L, 5L, 4L, 3L, 2L, 1L);
   }
 
   private static ChangeSummary batch(String prefix, long rows) {
