@@ -43,7 +43,7 @@ public final class RolloutCommand implements Runnable {
   @Option(
       names = "--degree-cap",
       paramLabel = "N",
-      description = "The fewest segments that a capped household keeps.")
+      description = "A household in up to this many segments is never left out of a sketch.")
   private @Nullable Long degreeCap;
 
   @Option(

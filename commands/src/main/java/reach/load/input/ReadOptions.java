@@ -131,7 +131,7 @@ public final class ReadOptions {
 
   @Option(
       names = "--verbatim-ids",
-      description = "Take IDs as written, even ones such as 1234.0, NULL or [a].")
+      description = "Accept IDs such as 1234.0, NULL or [a]. Digests still get the cluster's form.")
   public boolean verbatimIds;
 
   @Option(
