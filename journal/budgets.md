@@ -65,7 +65,7 @@ The planner draws the same [sketches](../docs/accuracy.md#the-rule) as any plan.
 2. **Search.** Greedy by score runs for a few values of `w`, until its reach is within 0.5% of the ceiling that the runs suggest. Where single picks are much of the budget, it makes the yardstick's runs too, and more.
 3. **If the budget barred nothing,** the answer is the ordinary plan, provided that it fits and [its ties do not matter](bugs/loose-budgets-skipped-the-guard.md).
 4. **Widen.** A *rival* is a segment that is large and cheap enough to beat a pick. All rivals are listed if they are few. Otherwise a screen of sampled rows, cut to the rivals, names the likeliest. Screens go on, and grow, until what they may have missed is under 1.2% of the reach.
-5. **Guard against ties,** if every slot is used and tied picks lost 4% to each other. If the rivals' whole columns have up to 3.6M pairs, the yardstick itself runs on them. Otherwise an ordinary plan among the rivals, with its [challenge](../docs/accuracy.md#the-challenge), joins the list.
+5. **Guard against ties,** if every slot is used and tied picks lost 4% to each other. If the rivals' whole columns have up to 3.6M pairs, the yardstick itself runs on them. Otherwise an ordinary plan among the rivals, with its [challenge](../docs/accuracy.md#the-exit), joins the list.
    If that plan shows a family, up to 16M pairs are read whole: all rivals, or else [the likeliest](bugs/priced-ties-among-too-many-rivals.md).
 6. **Count** each pick's cost on other households. The sample grows with the spread of the prices. Picks that do not fit are dropped from the end, and if that loses over 1.2%, the search is made again with a corrected sum.
 

@@ -19,4 +19,4 @@ The example of a restore now gives `--port`.
 
 **Cost.** None at run time.
 
-**Tests.** No test compares the meaning of two sentences. `RoutesTest` and `AccessTest` compare `openapi.json` with the gateway.
+**Tests.** No test compares the meaning of two sentences. The gateway's tests check its answers against `openapi.json`, and `LauncherIT` checks every link.
