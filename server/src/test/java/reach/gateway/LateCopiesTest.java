@@ -455,6 +455,22 @@ class LateCopiesTest extends WithGateway {
     assertThat(problem(sendChangingNothing(change), 410)).contains("forgotten");
   }
 
+  /// Nothing undoes the change here, so its repeat finds the token gone, or its name taken.
+  @ParameterizedTest
+  @EnumSource
+  void aChangeThatOutlivesItsKeyIsNotRefusedForItsOwnEffect(Kind kind) {
+    HttpRequest.Builder change = stage(kind).change;
+    long first = json(server.get("/v1/fence"), 200).get("mark").asLong();
+    assertThat(server.send(fenced(change)).statusCode()).isLessThan(300);
+    var twoHours = new Command.Tick(0, Duration.ofHours(2).toMillis(), 60);
+    server.machine.apply(Versioned.write(new Envelope(0, twoHours)));
+
+    problem(sendChangingNothing(change), 412);
+    long mark = json(server.get("/v1/fence"), 200).get("mark").asLong();
+    change.setHeader("Reach-Fence", new Fence(mark, first, 1).header());
+    assertThat(problem(sendChangingNothing(change), 410)).contains("forgotten");
+  }
+
   @Test
   void aDeletionTakesASegmentThatHadNoPairsWhenItWasMeasured() {
     server.upload(PAIRS);

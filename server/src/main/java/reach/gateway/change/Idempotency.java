@@ -40,7 +40,9 @@ import reach.manifest.ChangeSummary;
 import reach.manifest.Command;
 import reach.manifest.IdempotencyKey;
 import reach.manifest.Outcome;
+import reach.manifest.Verdict;
 import reach.manifest.client.Administration;
+import reach.manifest.machine.KeyTable;
 
 /// One change's `Idempotency-Key` and fence, if it has them, and a digest of what it says. Every
 /// change is made through here, so that all its copies end alike. Not thread-safe.
@@ -229,7 +231,19 @@ public final class Idempotency {
     if (key == null) {
       throw refusal;
     }
+    if (fence != null && KeyTable.REMEMBERED.contains(refusal.reason())) {
+      refuseIfForgotten();
+    }
     return new Saved(backend.manifest().settle(key, refusal, exchange::deadline), true);
+  }
+
+  /// A refusal says that no copy took effect, which nobody knows once the key may be forgotten.
+  private void refuseIfForgotten() {
+    var judge = new Command.Judge(request(null));
+    Verdict verdict = backend.manifest().submit(judge, exchange.deadline()).verdicts().getFirst();
+    if (verdict.refused() == Reason.KEY_EXPIRED || verdict.refused() == Reason.OVERTAKEN) {
+      var _ = verdict.orRefuse();
+    }
   }
 
   /// A figure for the answer to a saved change, which its copies could find differently. The first
