@@ -3,6 +3,8 @@ package reach.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.api.SegmentList;
@@ -261,6 +265,26 @@ class ReplacerTest implements Replacer.Cluster {
     Files.writeString(folder.resolve("part-00000.csv"), "segment,household\ns0,h1\n");
     Files.writeString(folder.resolve("manifest"), "s3://b/part-00000.csv\ns3://b/part-00001.csv\n");
     assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContaining("part-00001.csv");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it has the same bytes as the export of an audience that shrank by a quarter",
+      withExceptions = MultipleFailuresError.class)
+  void anExportThatLacksOnlyItsLastPartReplacesNothingThoughItHasNoManifest(@TempDir Path folder)
+      throws IOException {
+    List<String> all = pairs(1, 40);
+    live.putAll(bySegment(all));
+    for (int part = 0; part < 3; part++) {
+      String rows = String.join("\n", all.subList(10 * part, 10 * part + 10)).replace('>', ',');
+      Files.writeString(
+          folder.resolve("part-0000%d.csv".formatted(part)), "segment,household\n" + rows + "\n");
+    }
+    var loader = new Loader(List.of(folder), InputStream.nullInputStream(), Loaded.options());
+
+    var _ = catchThrowable(() -> new Replacer(loader, this, 3, Progress.NONE).run(false));
+
+    assertSoftly(promise -> promise.assertThat(live).isEqualTo(bySegment(all)));
   }
 
   @Test

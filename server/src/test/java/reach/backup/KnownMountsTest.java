@@ -13,6 +13,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KnownMountsTest {
   private static final String ROOT = "/dev/root / ext4 rw 0 0\n";
@@ -191,6 +192,15 @@ class KnownMountsTest {
     }
     mount(share);
     backUpToEmpty(share.resolve("reach"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the machine and the request are those of a backup that is meant to be local",
+      withExceptions = AssertionError.class)
+  void aFirstBackupIsRefusedUnderAnAbsentMountWhosePointHasOtherFiles() throws IOException {
+    Files.writeString(share.resolve("left behind"), "");
+    assertThatThrownBy(() -> backUpToEmpty(share.resolve("reach")));
   }
 
   @Test

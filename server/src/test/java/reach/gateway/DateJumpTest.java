@@ -1,6 +1,7 @@
 package reach.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
@@ -14,6 +15,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import reach.api.ExpiryRule;
 import reach.base.Deadline;
 import reach.change.Days;
@@ -173,6 +176,43 @@ class DateJumpTest extends WithStores {
 
     assertThat(days()).containsKey("web/old");
     assertThat(warnings()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each step looks like two days in which no gateway ran",
+      withExceptions = MultipleFailuresError.class)
+  void clocksThatRunAheadInSmallStepsExpireNoPairEarly() throws IOException {
+    begin(FormatLevel.NEWEST);
+    add("", "web/new");
+    for (int day = 2; day <= 6; day += 2) {
+      showDay(day);
+      var _ = days();
+    }
+
+    showDay(0);
+
+    Map<String, Integer> left = days();
+    assertSoftly(promise -> promise.assertThat(left).containsKey("web/new"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "lowering days to today would age every pair while clocks are behind",
+      withExceptions = MultipleFailuresError.class)
+  void aPairThatWasDatedByFastClocksExpiresOnTime() throws IOException {
+    begin(FormatLevel.NEWEST);
+    showDay(40);
+    add("", "web/new");
+
+    for (int day = 0; day <= 6; day++) {
+      showDay(day);
+      var _ = days();
+    }
+
+    Map<String, Integer> left = days();
+    assertThat(left).doesNotContainKey("web/old");
+    assertSoftly(promise -> promise.assertThat(left).isEmpty());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package reach.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
@@ -16,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import reach.api.DigestText;
 import reach.base.Json;
 import reach.base.Reason;
@@ -42,6 +45,24 @@ class ErasuresTest extends WithGateway {
     return server.changes().stream()
         .flatMap(change -> Arrays.stream(((Change.Erase) change).households().positions()).boxed())
         .toList();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the ID has the cluster's name, and the catalog does not keep when that changed",
+      withExceptions = MultipleFailuresError.class)
+  void aRepeatGetsTheFirstIdThoughALossHasRenamedTheCluster() {
+    var erasure =
+        server
+            .request("/v1/erasures")
+            .header("Idempotency-Key", "once")
+            .POST(BodyPublishers.ofString("{\"households\": [\"h\"]}"));
+    String first = json(server.send(erasure), 200).get("erasure").asString();
+    server.machine.apply(Versioned.write(new Envelope(0, new Command.RecordLoss(7))));
+
+    String again = json(server.send(erasure), 200).get("erasure").asString();
+    assertThat(erased()).hasSize(1);
+    assertSoftly(promise -> promise.assertThat(again).isEqualTo(first));
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package reach.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import reach.base.Deadline;
 import reach.change.Change;
 import reach.gateway.TestGateway.Pair;
@@ -142,6 +145,21 @@ class SweepInPartsTest extends WithStores {
     sweepUntil(() -> state().sweeps().isEmpty());
 
     assertThat(sizes()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a pair counts until it is removed, and its removal takes room",
+      withExceptions = MultipleFailuresError.class)
+  void duePairsStopCountingThoughTheDisksHaveNoRoomForTheirRemoval() throws IOException {
+    upgrade();
+    add("web/giant", 1, ids("old", 1_000));
+    server.today = server.today.plusDays(1);
+
+    sweepUntil(() -> state().sweeps().stream().allMatch(state()::onlyWaits));
+
+    Map<String, Long> left = sizes();
+    assertSoftly(promise -> promise.assertThat(left).isEmpty());
   }
 
   @Test

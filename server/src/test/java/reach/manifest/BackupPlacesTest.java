@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.manifest.BackupPlaces.Place;
 import reach.manifest.BackupPlaces.Saved;
 
@@ -64,6 +65,18 @@ class BackupPlacesTest {
         .contains("1 erasure", "Back up");
     assertThat(places.afterBackup(place("/a", 1, 5, 1)).forgetting(1).warnings(true, _ -> true))
         .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an operator's eleventh place pushes out the first",
+      withExceptions = AssertionError.class)
+  void anErasureIsOwedToEveryPlaceThatHasABackup() {
+    BackupPlaces places = BackupPlaces.NONE;
+    for (int run = 0; run <= BackupPlaces.MAX_PLACES; run++) {
+      places = places.afterBackup(place("/" + run, run, 1, 0));
+    }
+    assertThat(places.afterErasure(2).names(false, 2)).contains("/0");
   }
 
   @Test

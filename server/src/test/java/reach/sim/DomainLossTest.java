@@ -2,15 +2,19 @@ package reach.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static reach.sim.ScenarioTest.play;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.manifest.Command;
@@ -118,6 +122,29 @@ class DomainLossTest {
           cluster.clients.busy = true;
           rack(cluster, 2, 0, 18).forEach(SimNode::start);
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "every group lacks a replica, so the log keeps every slice",
+      withExceptions = MultipleFailuresError.class)
+  void ingestGoesOnForAsLongAsOneOfThreeDomainsIsAway() {
+    FormatLevel.learn(FormatLevel.NEWEST);
+    var refused = new AtomicInteger();
+    play(
+        new Shape(12, 3, 9, 3, 1, 1, 3),
+        cluster -> {
+          rack(cluster, 2, 0, 12).forEach(SimNode::kill);
+          cluster.passSeconds(2 * Cluster.DEAD_SECONDS);
+          List<SimNode> logs = cluster.nodes.subList(0, 9);
+          logs.forEach(log -> log.volume.capacity = 2 * log.volume.usedBytes());
+          int before = cluster.clients.refused;
+          cluster.passSeconds(90);
+          refused.set(cluster.clients.refused - before);
+          logs.forEach(log -> log.volume.capacity = Long.MAX_VALUE);
+          rack(cluster, 2, 0, 12).forEach(SimNode::start);
+        });
+    assertSoftly(promise -> promise.assertThat(refused).hasValue(0));
   }
 
   @Test

@@ -1,14 +1,19 @@
 package reach.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import reach.manifest.Block;
 import reach.manifest.Command;
 import reach.manifest.Spool;
@@ -92,25 +97,72 @@ class SpoolTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "spools stand in for the third copy, and grow until the log nodes are full",
+      withExceptions = MultipleFailuresError.class)
+  void ingestGoesOnForAsLongAsADeadNodeHasNoSuccessor() {
+    var refused = new AtomicInteger();
+    play(
+        (cluster, _) -> {
+          logVolumes(cluster).forEach(log -> log.capacity = 2 * log.usedBytes());
+          int before = cluster.clients.refused;
+          cluster.passSeconds(300);
+          refused.set(cluster.clients.refused - before);
+          enlargeTheLog(cluster);
+        });
+    assertSoftly(promise -> promise.assertThat(refused).hasValue(0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a spool is written before its blocks are dropped, and does not fit the reserve",
+      withExceptions = MultipleFailuresError.class)
+  void aFullLogWithASmallReserveIsFreedOnceOnlyOneGroupLacksAReplica() {
+    var saved = new AtomicLong();
+    play(
+        (cluster, _) -> {
+          long full = fillTheLogAndBringOneGroupBack(cluster, /* reservePercent= */ 1);
+          cluster.passSeconds(120);
+          saved.set(cluster.progress().snapshot() - full);
+          enlargeTheLog(cluster);
+        });
+    assertSoftly(promise -> promise.assertThat(saved).hasValueGreaterThan(20));
+  }
+
+  /// Returns the snapshot at which batches were refused.
+  private static long fillTheLogAndBringOneGroupBack(Cluster cluster, int reservePercent) {
+    SimNode other = cluster.holders(1).getFirst();
+    other.kill();
+    cluster.passSeconds(120);
+    for (Volume log : logVolumes(cluster)) {
+      log.capacity = log.usedBytes();
+      log.flushableReserve = log.capacity * reservePercent / 100;
+    }
+    int refused = cluster.clients.refused;
+    cluster.await("a refusal", () -> cluster.clients.refused > refused);
+    long full = cluster.progress().snapshot();
+    other.start();
+    return full;
+  }
+
+  private static void enlargeTheLog(Cluster cluster) {
+    for (Volume log : logVolumes(cluster)) {
+      log.capacity = Long.MAX_VALUE;
+      log.flushableReserve = 0;
+    }
+  }
+
+  private static List<Volume> logVolumes(Cluster cluster) {
+    return cluster.nodes.subList(0, 5).stream().map(log -> log.volume).toList();
+  }
+
+  @Test
   void aLogThatFilledWhileEveryGroupLackedAReplicaIsFreedOnceOnlyOneDoes() {
     play(
         (cluster, _) -> {
-          SimNode other = cluster.holders(1).getFirst();
-          other.kill();
-          cluster.passSeconds(120);
-          List<Volume> logs = cluster.nodes.subList(0, 5).stream().map(log -> log.volume).toList();
-          for (Volume log : logs) {
-            log.capacity = log.usedBytes();
-            log.flushableReserve = 4 * log.capacity;
-          }
-          int refused = cluster.clients.refused;
-          cluster.await("a refusal", () -> cluster.clients.refused > refused);
-          long full = cluster.progress().snapshot();
-
-          other.start();
+          long full = fillTheLogAndBringOneGroupBack(cluster, /* reservePercent= */ 400);
           cluster.await("room for batches", () -> cluster.progress().snapshot() > full + 20);
-          logs.forEach(log -> log.capacity = Long.MAX_VALUE);
-          logs.forEach(log -> log.flushableReserve = 0);
+          enlargeTheLog(cluster);
         });
   }
 

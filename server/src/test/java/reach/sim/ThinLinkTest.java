@@ -1,14 +1,18 @@
 package reach.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import reach.base.Refusal;
 import reach.log.BlockParts;
 import reach.log.Saved;
@@ -32,7 +36,7 @@ class ThinLinkTest {
     runSeeds(
         cluster -> {
           thin(cluster, secondsToCross);
-          long snapshot = await(cluster, sendLargeBatch(cluster));
+          long snapshot = await(cluster, sendLargeBatch(cluster, cluster.clients.nextBatch()));
           cluster.await("truncation", () -> cluster.progress().truncated() >= snapshot);
           cluster.awaitHealthy();
 
@@ -43,11 +47,33 @@ class ThinLinkTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "each attempt sends the block from its start, and ends after 30 s",
+      withExceptions = MultipleFailuresError.class)
+  void aBatchThatNeedsAMinuteToCrossIsSavedByItsRepeats() {
+    var saved = new AtomicBoolean();
+    ScenarioTest.play(
+        SITES,
+        cluster -> {
+          thin(cluster, 60);
+          int number = cluster.clients.nextBatch();
+          for (int attempt = 0; attempt < 4 && !saved.get(); attempt++) {
+            var sent = sendLargeBatch(cluster, number);
+            cluster.await("an answer", sent::isDone);
+            saved.set(!sent.isCompletedExceptionally());
+          }
+          cluster.network.bytesBetweenDomains = BLOCK_BYTES;
+          cluster.clients.busy = true;
+        });
+    assertSoftly(promise -> promise.assertThat(saved).isTrue());
+  }
+
+  @Test
   void aBatchOutlastsTheLossOfADomainToWhichItIsCrossing() {
     runSeeds(
         cluster -> {
           thin(cluster, 5);
-          var saved = sendLargeBatch(cluster);
+          var saved = sendLargeBatch(cluster, cluster.clients.nextBatch());
           cluster.pass(cluster.world.upToMillis(5_000));
           String lost = "rack" + (1 + cluster.world.random.nextInt(2));
           var site = cluster.nodes.stream().filter(n -> n.member.domain().equals(lost)).toList();
@@ -78,8 +104,7 @@ class ThinLinkTest {
   }
 
   /// Through the gateway of the first rack, with the default timeout.
-  private static CompletableFuture<Saved> sendLargeBatch(Cluster cluster) {
-    int number = cluster.clients.nextBatch();
+  private static CompletableFuture<Saved> sendLargeBatch(Cluster cluster, int number) {
     var rows = ByteBuffer.allocate(BLOCK_BYTES / 2 + 1).put(FakeStore.slice(number));
     while (rows.hasRemaining()) {
       rows.putInt(number);

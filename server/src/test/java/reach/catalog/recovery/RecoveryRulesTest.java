@@ -1,6 +1,7 @@
 package reach.catalog.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static reach.catalog.recovery.VoterReport.DiskState.BLANK;
 import static reach.catalog.recovery.VoterReport.DiskState.CURRENT;
 import static reach.catalog.recovery.VoterReport.DiskState.DAMAGED;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.CommitMarks.Summary;
 import reach.catalog.recovery.DiskMix.Disk;
@@ -419,6 +421,18 @@ final class RecoveryRulesTest {
       withExceptions = AssertionError.class)
   void votersThatRestartOnTheirOwnDisksGoOnWhileTheOnlyOtherNodeIsDead() {
     assertThat(DiskMix.of(5, Disk.LATEST, Disk.AWAY).verdicts()).hasOnlyElementsOfType(Join.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a lost disk is a sign that others are old, so every node is awaited",
+      withExceptions = MultipleFailuresError.class)
+  void votersGoOnAfterAPowerCutThatTookOneOfTheirDisksAndOneOtherNode() {
+    Disk[] others = {Disk.AWAY, Disk.LATEST, Disk.LATEST, Disk.LATEST};
+    assertThat(DiskMix.of(5, Disk.LATEST, others).verdicts()).hasOnlyElementsOfType(Join.class);
+
+    var verdicts = DiskMix.of(5, Disk.EMPTY, others).verdicts();
+    assertSoftly(promise -> promise.assertThat(verdicts).hasOnlyElementsOfType(Join.class));
   }
 
   @Test
