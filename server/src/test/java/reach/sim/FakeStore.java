@@ -59,6 +59,7 @@ class FakeStore implements Store {
   private final List<Path> files = new ArrayList<>();
   BooleanSupplier mergesFail = () -> false;
   LongSupplier householdsPerSlice = () -> 0;
+  LongSupplier householdsOnDisk = () -> 0;
   Set<Long> loads = Set.of();
   BooleanSupplier givesDigests = () -> true;
   Runnable pinning = () -> {};
@@ -375,7 +376,7 @@ class FakeStore implements Store {
 
   @Override
   public long households() {
-    return slices.size() * householdsPerSlice.getAsLong();
+    return householdsOnDisk.getAsLong() + slices.size() * householdsPerSlice.getAsLong();
   }
 
   @Override

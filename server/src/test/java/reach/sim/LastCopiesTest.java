@@ -115,6 +115,32 @@ class LastCopiesTest {
         });
   }
 
+  @Test
+  void theOldSetDoesNotKeepANewGroupOutOfASmallHeap() {
+    play(
+        new Shape(6, 3, 3, 3, 1, 1, 6),
+        (cluster, _) -> {
+          regroup(cluster, 2);
+          List<SimNode> holders = cluster.holders(0);
+          for (SimNode node : holders) {
+            node.kill();
+            // Two stores fit, and three do not.
+            node.householdsOnDisk = Runtime.getRuntime().maxMemory() / 70;
+          }
+          holders.forEach(SimNode::start);
+          cluster.passSeconds(20);
+          assertThat(cluster.status().unavailableShards())
+              .doesNotContainAnyElementsOf(
+                  List.of(
+                      sets(cluster).describe(FIRST_NEW_GROUP),
+                      sets(cluster).describe(FIRST_NEW_GROUP + 1)));
+          cluster.passSeconds(Cluster.PIN_SECONDS + 90);
+          assertThat(sets(cluster).served()).hasSize(1);
+          holders.forEach(node -> node.householdsOnDisk = 0);
+          awaitTidiness(cluster);
+        });
+  }
+
   /// Regroups to the end, stops every node, and takes the catalog back to a moment on the way.
   /// Returns the replicas' folders.
   private static List<Path> loseTheEnd(

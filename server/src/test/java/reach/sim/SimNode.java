@@ -46,7 +46,7 @@ final class SimNode {
   /// The replicas' folders in which every merge fails.
   final Set<Path> unmergeable = new HashSet<>();
 
-  /// What each of its closed stores claims that it would keep in the heap.
+  /// What each of its stores keeps in the heap, or would if it were open.
   long householdsOnDisk;
 
   /// The pairs that the next store to be opened claims to have kept past their day.
@@ -174,6 +174,7 @@ final class SimNode {
                   store.dated = dated;
                   undatedPairs = 0;
                   store.householdsPerSlice = () -> householdsPerSnapshot;
+                  store.householdsOnDisk = () -> householdsOnDisk;
                   store.applying =
                       bytes -> {
                         if (applyTimePerByte.isPositive()) {

@@ -164,7 +164,6 @@ class ErasureLogTest {
   @Test
   void aBackupAlsoMendsDamageToBothCopies() throws IOException {
     erase("a");
-    erase("b");
     for (Path copy : copies()) {
       Files.writeString(copy, "damage");
     }
