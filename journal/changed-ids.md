@@ -18,10 +18,12 @@
 | All IDs share what chance would not give. | `RoundedNumbers`, `IdShapes` | floating point, broken lines, one case, masks |
 | Many rows would leave few distinct pairs. | `Shrinkage.checkMerging` | any mask or cut that merges households |
 | The cluster has the other spelling. | `DashedTwins` | UUIDs with and without dashes |
-| The cluster knew none of a list's IDs with some trait, against the odds. | `OddIds`, in `erase` | numbers without leading zeros, capitals, garbled accents, cut addresses |
+| The load's own files have it. | `UuidSpellings` | the same, in one replacement |
+| The cluster has pairs for an erased number with zeros in front. | `LostZeros` | numbers without leading zeros, also on a retry |
+| The cluster knew none of a list's IDs with some trait, against the odds. | `OddIds`, in `erase` | capitals, garbled accents, cut addresses |
 
 A tool that changes only some IDs leaves the rest whole, which is what the second and last rules need. One that changes all makes an erasure find nobody, which already failed.
 
-**Wrong guesses.** The first rule for rounding looked for a run of round numbers, which any large file has by chance. Now one number that is not round clears the file. IDs with a counter in their high bits are all exact doubles, so a number counts only if it is as round as floating point makes it, and no rounder. A list of 63-digit IDs cannot be refused by itself, since IDs of 30 or 31 digits may be somebody's kind.
+**Wrong guesses.** The first rule for rounding looked for a run of round numbers, which any large file has by chance. Now one number that is not round clears the file. IDs with a counter in their high bits are all exact doubles, so a number counts only if it is as round as floating point makes it, and no rounder. Lost zeros were first judged by the odds, which missed a list in which most had lost one, and every retry. A list of 63-digit IDs cannot be refused by itself, since IDs of 30 or 31 digits may be somebody's kind.
 
 **What has no sign.** A load in which every ID became another valid one: cut to one length, given a prefix, salted, or numbers that lost their zeros. In an erasure, a few such IDs among sound ones. Programs that post batches get only the first and fifth rules, since a batch is not a whole file.

@@ -6,8 +6,8 @@
 
 **Cause.** Each ID was judged alone, by the marks of known tools. An erasure succeeded once anybody was found. The guard against shrinking spared every replacement of under 10,000 pairs.
 
-**Fix.** [Six rules](../changed-ids.md) judge an ID by its encoding, by the others in its file, and by the cluster. An uncounted list of a foreign form exits with 1, and `erase --repeats` gets its count later.
+**Fix.** [Several rules](../changed-ids.md) judge an ID by its encoding, by the others in its file, and by the cluster. An uncounted list of a foreign form exits with 1, and `erase --repeats` gets its count later.
 
-**Cost.** `load --check` of 3M SHA-256 digests took 6.7 s of processor time in place of 5.5 s, over three runs each on a busy machine. In a cluster with both UUIDs and IDs of 32 hexadecimal digits, each batch of either asks the shards about 4,000 households. An erasure stores up to eight more fingerprints for a UUID, and two more for an MD5 digest. `erase` may repeat up to four samples of its list, which the history shows.
+**Cost.** `load --check` of 3M SHA-256 digests took 6.7 s of processor time in place of 5.5 s, over three runs each on a busy machine. In a cluster with both UUIDs and IDs of 32 hexadecimal digits, each batch of either asks the shards about 4,000 households. An erasure stores one or two more fingerprints for a UUID or an MD5 digest. `erase` may repeat up to three samples of its list, which the history shows.
 
 **Tests.** `ChangedIdsTest`, `UuidSpellingTest`, `ReplacerTest.rowsThatGiveManyHouseholdsOneIdDoNotReplaceEvenASmallSegment`, `CommandsTest.anErasureFailsIfTheClusterKnewNoneOfTheIdsWithATrait` and `anUncountedErasureInAForeignFormFailsUntilItsRepeatIsCounted`.

@@ -96,6 +96,7 @@ public final class EraseCommand implements Callable<Integer> {
   private final AtomicLong found = new AtomicLong();
   private final AtomicLong erasedBefore = new AtomicLong();
   private final AtomicLong inOtherEncoding = new AtomicLong();
+  private final AtomicLong withLeadingZeros = new AtomicLong();
   private final AtomicLong uncounted = new AtomicLong();
 
   /// The requests that the shards were too slow to count.
@@ -207,6 +208,12 @@ public final class EraseCommand implements Callable<Integer> {
     if (allowUnknown) {
       return 0;
     }
+    if (withLeadingZeros.get() > 0) {
+      Terminal.error(
+          "the cluster has at least %s of these numbers with leading zeros, and those households are not erased. Write them as they were loaded and erase them, or pass --allow-unknown"
+              .formatted(Words.grouped(withLeadingZeros.get())));
+      return Terminal.FAILED;
+    }
     if (found.get() > 0) {
       return odd.samples().stream().anyMatch(sample -> reportUnknown(client, sample))
           ? Terminal.FAILED
@@ -301,6 +308,7 @@ public final class EraseCommand implements Callable<Integer> {
     found.addAndGet(requireNonNullElse(erasure.found(), 0));
     erasedBefore.addAndGet(requireNonNullElse(erasure.erasedBefore(), 0));
     inOtherEncoding.addAndGet(requireNonNullElse(erasure.inOtherEncoding(), 0));
+    withLeadingZeros.addAndGet(requireNonNullElse(erasure.withLeadingZeros(), 0));
   }
 
   private static String savedText(@Nullable Boolean saved) {

@@ -31,6 +31,7 @@ import reach.load.row.Ids;
 import reach.load.row.ListSigns;
 import reach.load.row.Partitions;
 import reach.load.row.Schema;
+import reach.load.row.UuidSpellings;
 
 /// Loads files, folders and pipes.
 ///
@@ -220,6 +221,7 @@ public final class Loader {
     boolean piped = some.stream().anyMatch(input -> input.size() == Input.UNKNOWN_SIZE);
     progress.start(piped ? Input.UNKNOWN_SIZE : some.stream().mapToLong(Input::size).sum());
     Set<Input> checked = smallestByIdentity();
+    var uuids = new UuidSpellings(options);
     List<Reading> readings =
         some.stream()
             .map(
@@ -228,6 +230,7 @@ public final class Loader {
                         input,
                         sent && !checked.contains(input),
                         ids,
+                        uuids,
                         exportOf(input),
                         uploader,
                         progress))

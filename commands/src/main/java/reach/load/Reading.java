@@ -21,6 +21,7 @@ import reach.load.row.ListSigns;
 import reach.load.row.RowChange;
 import reach.load.row.RowSink;
 import reach.load.row.Schema;
+import reach.load.row.UuidSpellings;
 
 /// One pass over one input, and the account of what came of it.
 final class Reading {
@@ -34,6 +35,7 @@ final class Reading {
   private final Input input;
   private final boolean verifiesFirst;
   private final Ids ids;
+  private final UuidSpellings uuids;
   private final Export export;
   private final Uploader uploader;
   private final Progress progress;
@@ -51,12 +53,14 @@ final class Reading {
       Input input,
       boolean verifiesFirst,
       Ids ids,
+      UuidSpellings uuids,
       Export export,
       Uploader uploader,
       Progress progress) {
     this.input = input;
     this.verifiesFirst = verifiesFirst;
     this.ids = ids;
+    this.uuids = uuids;
     this.export = export;
     this.uploader = uploader;
     this.progress = progress;
@@ -180,7 +184,7 @@ final class Reading {
 
     Rows(ReadOptions options, DeltaCommits commits) {
       batcher = new Batcher(ids, options, uploader.lanes(), commits, Reading.this::send);
-      shapes = new IdShapes(options, ids);
+      shapes = new IdShapes(options, ids, uuids);
     }
 
     @Override
@@ -196,7 +200,7 @@ final class Reading {
 
     @Override
     public void row(String household, List<String> segments, RowChange change) {
-      shapes.add(household);
+      shapes.add(household, segments);
       batcher.add(household, segments, change);
       lastTaken = position;
     }

@@ -797,15 +797,26 @@ class CommandsTest {
 
   @Test
   void anErasureFailsIfTheClusterKnewNoneOfTheIdsWithATrait() throws IOException {
-    List<String> numbers = IntStream.range(0, 500).mapToObj(n -> "" + (1999 * n)).toList();
     List<String> addresses =
         IntStream.range(0, 500).mapToObj(n -> (n % 9 == 0 ? "A" : "a") + n + "@b.com").toList();
 
-    assertThat(erase(numbers, id -> id.length() == 6).err()).contains("leading zero");
     assertThat(erase(addresses, id -> id.startsWith("a")).code()).isOne();
     assertThat(erase(addresses, id -> id.length() < 10).err()).contains("cut to a width");
-    assertThat(erase(numbers, id -> id.hashCode() % 3 == 0).code()).isZero();
     assertThat(erase(addresses, id -> id.hashCode() % 2 == 0).code()).isZero();
+  }
+
+  @Test
+  void anErasureAndItsRetryFailWhileTheClusterHasTheNumbersWithZeros() throws IOException {
+    String list = Files.writeString(folder.resolve("a.csv"), "household\n7\n123456\n").toString();
+    for (String counts : List.of("\"found\":1", "\"found\":0,\"erased_before\":2")) {
+      String answer = "{\"erasure\":\"e\",\"snapshot\":9," + counts;
+      String withZeros = answer + ",\"with_leading_zeros\":1}";
+      Run failed = run(new EraseCommand(), 200, withZeros, list);
+      assertThat(failed.code()).isOne();
+      assertThat(failed.err()).contains("leading zeros");
+      assertThat(run(new EraseCommand(), 200, withZeros, "--allow-unknown", list).code()).isZero();
+      assertThat(run(new EraseCommand(), 200, answer + "}", list).code()).isZero();
+    }
   }
 
   private Run erase(List<String> ids, Predicate<String> isKnown) throws IOException {

@@ -5,18 +5,23 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -40,6 +45,9 @@ class ChangedIdsTest {
           random -> Base64.getUrlEncoder().withoutPadding().encodeToString(bytes(random, 32)),
           random -> new UUID(random.nextLong(), random.nextLong()).toString(),
           random -> new UUID(random.nextLong(), random.nextLong()) + "-" + random.nextInt(99),
+          random -> (hex(random, 8) + "-" + hex(random, 8)).toUpperCase(Locale.ROOT),
+          random -> "DEUTDEFFXXX-" + random.nextInt(1_000),
+          random -> "" + ((random.nextLong(1L << 35, 1L << 36) << 24) | 384),
           random -> "id-" + hex(random, 16),
           random -> "" + random.nextLong(),
           random -> "" + random.nextLong(1L << 50, 1L << 54),
@@ -71,6 +79,9 @@ class ChangedIdsTest {
             random ->
                 BigDecimal.valueOf((double) random.nextLong(1L << 62)).toBigInteger().toString()),
         change("masked", random -> address(random).replaceFirst("(?<=.).*@", "*****@")),
+        change("masked", random -> "555-XXX-" + random.nextInt(10_000)),
+        change("masked", random -> "XXXXXXXXXXXX" + random.nextInt(10_000)),
+        change("masked", random -> address(random).replace("nn", "xxx")),
         change("one case", random -> base64(random, 32).toLowerCase(Locale.ROOT)),
         change("masked", random -> "XXX-XX-" + random.nextInt(10_000)),
         change(
@@ -116,6 +127,31 @@ class ChangedIdsTest {
         assertThat(Loaded.text(pairs).saved()).hasSize(ROWS);
       }
     }
+  }
+
+  @Test
+  void aCounterInRoundStepsLoadsUnlessRoundingHasMergedItsNumbers() {
+    var counter = new AtomicLong(4_000_000_000_000_000L);
+    assertThat(Loaded.text(pairs(_ -> "" + counter.addAndGet(10))).saved()).hasSize(ROWS);
+    assertThat(Loaded.text(pairs(_ -> counter.addAndGet(3) / 10 + "0")).refusal())
+        .contains("all round");
+  }
+
+  @Test
+  void twoFilesMayNotSpellOneUuidInTwoWays(@TempDir Path folder) throws IOException {
+    String dashed = pairs(random -> new UUID(random.nextLong(), random.nextLong()).toString());
+    Path one = Files.writeString(folder.resolve("a.csv"), dashed);
+    Path twins = Files.writeString(folder.resolve("b.csv"), dashed.replace("-", ""));
+    Path others = Files.writeString(folder.resolve("c.csv"), pairs(random -> hex(random, 16)));
+
+    Loaded both = Loaded.files(one, twins);
+    assertThat(both.pairs()).isEmpty();
+    assertThat(both.report().errors()).anyMatch(error -> error.contains("count twice"));
+    assertThat(Loaded.files(one, others).saved()).hasSize(2 * ROWS);
+    String mixed = dashed + dashed.replace("-", "").replace("segment,household\n", "");
+    assertThat(Loaded.text(mixed, "--verbatim-ids").saved()).hasSize(2 * ROWS);
+    assertThat(Loaded.text(mixed, "--remove").saved()).hasSize(2 * ROWS);
+    assertThat(Loaded.erase(mixed, "--ignore-column=segment").saved()).hasSize(2 * ROWS);
   }
 
   private static String pairs(Source source) {

@@ -84,7 +84,6 @@ class ErasuresTest extends WithGateway {
             Stream.of(
                     "C".repeat(32),
                     "c".repeat(32),
-                    "CCCCCCCC-CCCC-CCCC-CCCC-CCCCCCCCCCCC",
                     "cccccccc-cccc-cccc-cccc-cccccccccccc",
                     "d".repeat(64),
                     "D".repeat(64),
@@ -107,10 +106,8 @@ class ErasuresTest extends WithGateway {
                     "C".repeat(32),
                     "a".repeat(32),
                     "A".repeat(32),
-                    "CCCCCCCC-CCCC-CCCC-CCCC-CCCCCCCCCCCC",
                     "cccccccc-cccc-cccc-cccc-cccccccccccc",
                     "aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa",
-                    "AAAAAAAA-AAAA-AAAA-AAAA-AAAAAAAAAAAA",
                     "b".repeat(64),
                     "B".repeat(64),
                     "h-Ab")
@@ -118,6 +115,20 @@ class ErasuresTest extends WithGateway {
                 .distinct()
                 .map(id -> Household.of(id).position())
                 .toList());
+  }
+
+  @Test
+  void numbersThatHavePairsWithLeadingZerosAreCountedEvenOnceTheyAreErasedWithout() {
+    Set<Household> known =
+        Stream.of("000007", "012345", "123456", "0123456", "7", "000009")
+            .map(Household::of)
+            .collect(Collectors.toSet());
+    server.knownAt = _ -> known;
+    server.erasedAt = _ -> Stream.of(Household.of("7"), Household.of("000009"));
+    var answer = json(post("", "7", "8", "9", "12345", "123456"), 200);
+    assertThat(answer.get("with_leading_zeros").asInt()).isEqualTo(2);
+    assertThat(erased()).hasSize(5);
+    assertThat(json(post("", "12345", "012345"), 200).has("with_leading_zeros")).isFalse();
   }
 
   @Test

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.gateway.TestGateway.Pair;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
@@ -51,6 +52,35 @@ class UuidSpellingTest extends WithStores {
     json(add(stored), 200);
     change("/v1/erasures", "{'households': ['%s']}".formatted(erased));
     assertThat(contents(stores)).isEmpty();
+  }
+
+  @Test
+  void anErasedUuidTakesRoomForItsTwoCasesAndOneTwin() throws IOException {
+    json(add(DASHED), 200);
+    server.blocks.clear();
+    json(server.post("/v1/erasures", "{\"households\": [\"%s\"]}".formatted(DASHED)), 200);
+    assertThat(server.erased())
+        .containsExactlyInAnyOrder(
+            Household.of(DASHED),
+            Household.of(DASHED.toUpperCase(Locale.ROOT)),
+            Household.of(BARE));
+  }
+
+  @Test
+  void anErasureCoversATwinThatIsStoredInBase64() throws IOException {
+    json(server.post("/v1/digests", "{\"length\": 32, \"form\": \"base64\"}"), 200);
+    json(add(BARE), 200);
+    change("/v1/erasures", "{'households': ['%s']}".formatted(DASHED));
+    assertThat(contents(stores)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("only `reach load` compares the batches of one load")
+  void twoBatchesOfOneLoadMayNotHaveBoth() {
+    String load =
+        json(server.post("/v1/loads", "{\"mode\": \"replace\"}"), 200).get("load").asString();
+    json(server.post("/v1/batches?load=" + load, "segment,household\na," + DASHED + "\n"), 200);
+    json(server.post("/v1/batches?load=" + load, "segment,household\nb," + BARE + "\n"), 400);
   }
 
   private HttpResponse<String> add(String household) {

@@ -20,8 +20,10 @@ public final class IdShapes {
   /// No encoder breaks its lines sooner.
   private static final int NARROWEST_LINE = 60;
 
-  /// Stars and bullets are refused in any ID. These may be part of one.
-  private static final Pattern FILLER = Pattern.compile("([xX#])\\1\\1");
+  /// Stars and bullets are refused in any ID. Three of these may be part of a code, as of a bank's.
+  /// A mask has more, or stands in an address or for a group of digits.
+  private static final Pattern FILLER =
+      Pattern.compile("([xX#])\\1\\1(?:\\1|[-. ]\\1\\1|.*@)|\\d[-. ]([xX#])\\2\\2");
 
   /// Padded Base64 of a digest's length, whose letters all have one case.
   private static final Pattern ONE_CASE =
@@ -29,6 +31,7 @@ public final class IdShapes {
           "(?=.{22}==$|.{27}=$|.{43}=$|.{86}==$)(?!.*AAAA)(?:[a-z\\d+/_-]+|[A-Z\\d+/_-]+)=+");
 
   private final Ids ids;
+  private final UuidSpellings uuids;
   private final boolean isOff;
   private final boolean mixesKinds;
   private final boolean trim;
@@ -40,25 +43,31 @@ public final class IdShapes {
 
   private final List<String> first = new ArrayList<>();
 
-  public IdShapes(ReadOptions options, Ids ids) {
+  public IdShapes(ReadOptions options, Ids ids, UuidSpellings uuids) {
+    this.uuids = uuids;
     this.ids = ids;
     isOff = options.verbatimIds;
     mixesKinds = options.mixedIds;
     trim = Boolean.TRUE.equals(options.trim);
   }
 
-  public void add(String written) {
+  public void add(String written, List<String> segments) {
     String id = trim ? Ids.unpadded(written) : written;
-    if (isOff || id.equals(last)) {
+    if (isOff) {
       return;
     }
+    if (id.equals(last)) {
+      refuse(rounded.add(id, segments));
+      return;
+    }
+    uuids.add(id);
     String nearMiss = mixesKinds ? null : nearMisses.add(id);
     if (nearMiss != null) {
       // A rule for one ID names the cause better.
       var _ = ids.household(written);
       throw new BadInput(nearMiss + ", or pass --mixed-ids if both are meant");
     }
-    refuse(rounded.add(id));
+    refuse(rounded.add(id, segments));
     last = id;
     if (first.size() < ENOUGH_ROWS && first.add(id) && first.size() == ENOUGH_ROWS) {
       judgeFirstRows();

@@ -25,6 +25,8 @@ final class NearMisses {
   private static final Pattern SPACED_ADDRESS =
       Pattern.compile("[\\w.'-]+ [\\w.+-]+@[\\w-]+\\.[\\w.-]+");
 
+  private static final String JOINERS = "-_.:|/~#@";
+
   /// The longest ID that is looked up by its length.
   private static final int LONGEST = 160;
 
@@ -111,7 +113,8 @@ final class NearMisses {
     return DigestText.formOf(id) != null;
   }
 
-  /// Whether it is hexadecimal, and not just decimal, but for a few signs.
+  /// Whether it is hexadecimal, and not just decimal, but for a few signs. One that joins two parts
+  /// makes it another kind of ID.
   private static boolean isNearlyHex(String id, int mostSigns) {
     int signs = 0;
     boolean hasLetter = false;
@@ -119,7 +122,8 @@ final class NearMisses {
       char next = id.charAt(at);
       if (HexFormat.isHexDigit(next)) {
         hasLetter |= next > '9';
-      } else if (Character.isLetter(next)) {
+      } else if (Character.isLetter(next)
+          || (at > 0 && at < id.length() - 1 && JOINERS.indexOf(next) >= 0)) {
         return false;
       } else {
         signs++;

@@ -4,24 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import reach.api.BatchOption;
-import reach.api.DigestSettings;
-import reach.api.DigestText;
 import reach.api.Erasure;
 import reach.api.ErasureStatus;
 import reach.base.Deadline;
-import reach.base.DigestCases;
 import reach.base.IdRules;
 import reach.base.IdRules.Artifact;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.base.Uuids;
 import reach.change.ErasureSlices;
 import reach.gateway.change.BatchOptions;
 import reach.gateway.change.ChangeIds;
@@ -38,7 +34,6 @@ import reach.manifest.BackupPlaces;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeSummary;
 import reach.manifest.Command;
-import reach.manifest.DigestUse;
 import reach.manifest.Outcome;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
@@ -58,6 +53,9 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
 
   /// Each spelling is then in a few hash sets, in a block, and in two questions and their replies.
   private static final int BYTES_A_SPELLING = 160;
+
+  /// The shards' replies are held for so many at a time.
+  private static final int IDS_A_QUESTION = 25_000;
 
   /// The catalog keeps one figure for a replay, which three counts share.
   private static final int COUNT_BITS = 20;
@@ -79,15 +77,16 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
             : Long.MAX_VALUE;
     require(!households.isEmpty(), "households must list at least one ID");
     exchange.holdMore((long) BYTES_AN_ID * households.size());
-    List<List<Household>> spellings =
-        rules == null
-            ? verbatim(households, backend.manifest().digests(exchange.deadline()))
-            : spellings(households, rules);
+    if (rules != null) {
+      refuseChanged(households, rules);
+    }
+    List<String> distinct = households.stream().distinct().toList();
+    var speller = new Spellings(backend.manifest().digests(exchange.deadline()), rules == null);
+    List<List<Household>> spellings = distinct.stream().map(speller::of).toList();
     exchange.holdMore(BYTES_A_SPELLING * spellings.stream().mapToLong(List::size).sum());
-    List<Household> all = spellings.stream().flatMap(List::stream).distinct().toList();
     ChangeRequest request = idempotency.request(new ChangeRequest.Erase());
     idempotency.sumUp(new ChangeSummary("erase", "households: " + spellings.size()));
-    BlockParts parts = BlockParts.of(ErasureSlices.of(all, sharding));
+    BlockParts parts = BlockParts.of(ErasureSlices.of(allOf(spellings), sharding));
     Saved saved =
         room.admitErasure(
             request,
@@ -97,8 +96,8 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
     long snapshot = saved.snapshot();
     Deadline finding = exchange.deadline().atMost(FINDING_TIME);
     SavedForRestore now = SavedForRestore.save(backend, snapshot, finding);
-    long figure =
-        idempotency.agreed(now.flip(found(spellings, all, Math.min(snapshot, repeated), finding)));
+    Count count = count(distinct, spellings, Math.min(snapshot, repeated) - 1, finding);
+    long figure = idempotency.agreed(now.flip(count.figure()));
     SavedForRestore forRestore = SavedForRestore.in(figure);
     long agreed = forRestore.flip(figure);
     int before = countAt(1, agreed);
@@ -111,6 +110,7 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
             agreed == UNKNOWN ? null : countAt(0, agreed),
             before > 0 ? before - 1 : null,
             twins > 0 ? twins : null,
+            count.withZeros() > 0 ? count.withZeros() : null,
             forRestore.answer()));
   }
 
@@ -118,31 +118,56 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
     return figure == UNKNOWN ? 0 : (int) (figure >> (place * COUNT_BITS)) & ((1 << COUNT_BITS) - 1);
   }
 
-  /// How many of the IDs had pairs just before an erasure, in any spelling. It is asked afterwards,
-  /// so that shards which are away never hold an erasure up. The second count is one more than the
-  /// number that were erased already. Only 0.8.0 noted a third, [Erasure#inOtherEncoding].
-  private long found(
-      List<List<Household>> spellings, List<Household> all, long erasure, Deadline deadline) {
+  /// @param figure has how many of the IDs had pairs, in any spelling, and then one more than the
+  ///   number that were erased already. Only 0.8.0 noted a third, [Erasure#inOtherEncoding].
+  private record Count(long figure, int withZeros) {}
+
+  /// It is asked after the erasure, so that shards which are away never hold that up.
+  ///
+  /// @param spellings those of each of `distinct`
+  private Count count(
+      List<String> distinct, List<List<Household>> spellings, long before, Deadline deadline) {
     try {
-      Set<Household> known = backend.queries().known(all, erasure - 1, deadline);
-      long either = countAmong(known, spellings);
-      Set<Household> withPairs = new HashSet<>(known);
-      withPairs.removeAll(backend.queries().erased(all, erasure - 1, deadline));
-      long found = countAmong(withPairs, spellings);
-      return ((either - found + 1) << COUNT_BITS) | found;
+      long either = 0;
+      List<String> missed = new ArrayList<>();
+      for (int from = 0; from < spellings.size(); from += IDS_A_QUESTION) {
+        int to = Math.min(spellings.size(), from + IDS_A_QUESTION);
+        List<Household> asked = allOf(spellings.subList(from, to));
+        Set<Household> known = backend.queries().known(asked, before, deadline);
+        either += countAmong(known, spellings.subList(from, to));
+        Set<Household> withPairs = new HashSet<>(known);
+        withPairs.removeAll(backend.queries().erased(asked, before, deadline));
+        IntStream.range(from, to)
+            .filter(at -> spellings.get(at).stream().noneMatch(withPairs::contains))
+            .forEach(at -> missed.add(distinct.get(at)));
+      }
+      long found = distinct.size() - missed.size();
+      return new Count(
+          ((either - found + 1) << COUNT_BITS) | found,
+          withZeros(distinct, missed, before, deadline));
     } catch (Refusal _) {
-      return UNKNOWN;
+      return new Count(UNKNOWN, 0);
     }
+  }
+
+  private int withZeros(List<String> listed, List<String> missed, long before, Deadline deadline) {
+    List<List<Household>> guesses = LostZeros.guessesFor(missed, listed);
+    if (guesses.isEmpty()) {
+      return 0;
+    }
+    return (int) countAmong(backend.queries().withPairs(allOf(guesses), before, deadline), guesses);
+  }
+
+  private static List<Household> allOf(List<List<Household>> spellings) {
+    return spellings.stream().flatMap(List::stream).distinct().toList();
   }
 
   private static long countAmong(Set<Household> some, List<List<Household>> spellings) {
     return spellings.stream().filter(id -> id.stream().anyMatch(some::contains)).count();
   }
 
-  /// The households that each distinct ID stands for. A digest or UUID is erased in both cases and
-  /// every form, with dashes and without, so that no setting of the cluster's, then or later, can
-  /// bring it back. An ID that a tool seems to have changed is refused, as it would erase nobody.
-  private static List<List<Household>> spellings(List<String> ids, IdRules rules) {
+  /// An ID that a tool seems to have changed would erase nobody.
+  private static void refuseChanged(List<String> ids, IdRules rules) {
     for (int at = 0; at < ids.size(); at++) {
       byte[] bytes = ids.get(at).getBytes(UTF_8);
       Artifact artifact = rules.inHousehold(bytes, 0, bytes.length);
@@ -153,48 +178,6 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
                 .formatted(at, artifact.describe("household", ids.get(at))));
       }
     }
-    return ids.stream().distinct().map(id -> withTwin(id, ErasureRoutes::bothCasesOf)).toList();
-  }
-
-  private static List<Household> withTwin(String id, Function<String, Stream<String>> otherCases) {
-    return Stream.concat(Stream.of(id), Uuids.twinOf(id).stream())
-        .flatMap(each -> inEveryForm(each, otherCases.apply(each)).stream())
-        .toList();
-  }
-
-  /// @param otherCases of the ID as it is written. Base64 does not say in which case a digest is.
-  private static List<Household> inEveryForm(String id, Stream<String> otherCases) {
-    Stream<String> otherForms =
-        DigestText.everyFormOf(id)
-            .filter(form -> !form.equals(id))
-            .flatMap(
-                form ->
-                    IdRules.isHexDigest(form)
-                        ? Stream.of(form, IdRules.raiseDigest(form))
-                        : Stream.of(form));
-    return Stream.concat(Stream.concat(Stream.of(id), otherCases), otherForms)
-        .distinct()
-        .map(Household::of)
-        .toList();
-  }
-
-  /// The same for IDs whose case is meant as written. Where the cluster folds it, both cases are
-  /// one household, and a backup or an older segment may have the other.
-  private static List<List<Household>> verbatim(List<String> ids, DigestSettings settings) {
-    return ids.stream()
-        .distinct()
-        .map(
-            id ->
-                withTwin(id, each -> isFolded(each, settings) ? bothCasesOf(each) : Stream.empty()))
-        .toList();
-  }
-
-  private static boolean isFolded(String id, DigestSettings settings) {
-    return DigestUse.foldedBy(settings.caseOf(DigestCases.rounded(id.length()))) != 0;
-  }
-
-  private static Stream<String> bothCasesOf(String id) {
-    return Stream.of(IdRules.foldDigest(id), IdRules.raiseDigest(id));
   }
 
   public Reply status(Exchange exchange) {
