@@ -366,7 +366,7 @@ class RaceTest {
     }
   }
 
-  private static OneProcess load(PairSource source, Path dir) throws IOException {
+  static OneProcess load(PairSource source, Path dir) throws IOException {
     PairBatch batch = new PairBatch();
     IntArrayList row = new IntArrayList();
     for (int number = 0; number < source.households(); number++) {
@@ -394,7 +394,8 @@ class RaceTest {
     }
   }
 
-  private record Raced<T>(
+  /// Runs one part of a plan by itself, on the segments under `s/`.
+  record Raced<T>(
       PlanRequest request,
       Names names,
       Budgets budgets,
