@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reach.runtime.Timing;
 import reach.sim.Cluster.Shape;
 
 /// The stream under chosen faults. [SimSolver] checks every step in these, and in all other runs.
@@ -22,7 +23,22 @@ class StreamScenarioTest {
       List.of("manifest.poll", "log.follow", "stream.steps", "stream.relay");
 
   @Test
-  void stepsArriveWithoutAQueryOrAHeartbeat() {
+  void stepsArriveWithinATickWithoutAQueryOrAHeartbeat() {
+    play(
+        RELAYED,
+        cluster -> {
+          rest(cluster);
+          for (int i = 0; i < 20; i++) {
+            assertThat(timeToFollow(cluster)).isLessThan(Timing.LONGEST_TICK.plusMillis(50));
+            cluster.pass(cluster.world.upToMillis(3_000));
+          }
+          assertThat(solver(cluster).batchesSeen).isPositive();
+          cluster.clients.busy = true;
+        });
+  }
+
+  @Test
+  void stepsArriveAtOnceIfTheGatewayReportsThatItCannotWait() {
     play(
         RELAYED,
         cluster -> {
