@@ -36,6 +36,9 @@ class FollowerLevelsIT {
 
   private static final int ROW = 1_600;
 
+  /// What the plan scanned in one group when its question was split, as at format level 8.
+  private static final long SPLIT_PAIRS = 12_754_413;
+
   /// A screen is dear even on so few pairs.
   private static final Budgets BUDGETS =
       new Budgets(
@@ -106,6 +109,9 @@ class FollowerLevelsIT {
                 assertThat(answer.qualityFloor()).isEqualTo(first.qualityFloor());
                 assertThat(answer.proved()).isTrue();
               });
+      assertThat(List.of(first, answers.get(3)))
+          .as("pairs in one group, at each level")
+          .allSatisfy(answer -> assertThat(answer.sketch().scannedPairs()).isLessThan(SPLIT_PAIRS));
     }
   }
 
