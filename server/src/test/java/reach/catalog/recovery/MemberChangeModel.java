@@ -61,22 +61,37 @@ final class MemberChangeModel {
 
   private final NodeConfig config;
   private final Flaw flaw;
+  private final boolean seatedVoterKeepsItsLog;
   private long cases;
   private long joins;
   private @Nullable String loss;
   private @Nullable String stall;
 
-  private MemberChangeModel(int founders, Flaw flaw) {
+  private MemberChangeModel(int founders, Flaw flaw, boolean seatedVoterKeepsItsLog) {
     config = Configs.ofVotersAmong(3, founders);
     this.flaw = flaw;
+    this.seatedVoterKeepsItsLog = seatedVoterKeepsItsLog;
   }
 
   static Result explore(int level, int founders, int changes, Flaw flaw) {
-    var model = new MemberChangeModel(founders, flaw);
-    var machine = new ManifestMachine(model.config);
+    return new MemberChangeModel(founders, flaw, true).explore(level, List.of(), changes);
+  }
+
+  /// Judges one run, after which node 3 may have lost the log that it had when it was seated.
+  static Result afterAnEmptiedVoter(int level, int founders, List<Command> run) {
+    return new MemberChangeModel(founders, Flaw.NONE, false).explore(level, run, 0);
+  }
+
+  private Result explore(int level, List<Command> start, int changes) {
+    var machine = new ManifestMachine(config);
     apply(machine, new Command.Found("history", null, level));
-    model.extend(machine, List.of(), List.of(machine.layout()), changes);
-    return new Result(model.cases, model.joins, model.loss, model.stall);
+    List<Layout> layouts = List.of(machine.layout());
+    for (Command change : start) {
+      apply(machine, change);
+      layouts = plus(layouts, machine.layout());
+    }
+    extend(machine, start, layouts, changes);
+    return new Result(cases, joins, loss, stall);
   }
 
   private void extend(ManifestMachine machine, List<Command> run, List<Layout> layouts, int left) {
@@ -197,9 +212,13 @@ final class MemberChangeModel {
     Predicate<String> hides = node -> node.equals(ON_AN_IMAGE) || !answers.containsKey(node);
     long copies = layout.active().stream().map(Member::name).filter(hides).count();
     // Once node 3 is seated, every commit is in its log or voter 2's. Marks on three nodes must
-    // show it even so, since node 3 may have been emptied.
+    // show it even so, since node 3 may have been emptied. Where an answer is marked on fewer, as
+    // among four nodes with voter 0 drained, this assumes that node 3 has kept its log, though the
+    // poll shows it blank. That leaves out a real gap: if it was emptied, the voters go on without
+    // a commit that an answer showed. See afterAnEmptiedVoter.
     boolean isLogged =
-        layout.voters().seated().stream().anyMatch(voter -> voter.name().equals(JOINING))
+        seatedVoterKeepsItsLog
+            && layout.voters().seated().stream().anyMatch(voter -> voter.name().equals(JOINING))
             && answers.containsKey(JOINING)
             && !layout.marksAnswersOnThreeNodes();
     return !isLogged

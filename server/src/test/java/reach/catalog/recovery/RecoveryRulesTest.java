@@ -32,6 +32,7 @@ import reach.catalog.recovery.RecoveryRules.NewEra;
 import reach.catalog.recovery.RecoveryRules.TermFloor;
 import reach.catalog.recovery.RecoveryRules.Wait;
 import reach.cluster.VoterSet;
+import reach.manifest.Command;
 import reach.wire.FormatLevel;
 
 final class RecoveryRulesTest {
@@ -210,6 +211,23 @@ final class RecoveryRulesTest {
     if (level >= FormatLevel.FOURTH) {
       assertThat(result.stall()).isNull();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "with one of four nodes drained, an answer is not marked on three",
+      withExceptions = AssertionError.class)
+  void votersKeepAnAnsweredCommitThoughADrainedVotersSuccessorIsEmptied() {
+    List<Command> run =
+        List.of(
+            new Command.SetDraining(1, "n0", true),
+            new Command.EndNotice(2),
+            new Command.ChangeVoters(0, "n3", "n0"),
+            new Command.StepVoters(1));
+    var result = MemberChangeModel.afterAnEmptiedVoter(FormatLevel.FOURTH, 4, run);
+
+    System.out.println(result);
+    assertThat(result.loss()).isNull();
   }
 
   @ParameterizedTest
