@@ -196,6 +196,9 @@ class Group:
                 log(f"a broker that returns on an old disk may go unnoticed: {refusal}")
             self.lacks_places = True
 
+    def forget_places(self, partitions):
+        self.leave_places({number: [uuid.uuid4().hex[:16]] for number in partitions})
+
     def saved_traces(self, partitions):
         traces = {}
         for feed, numbers in self.places_feeds(partitions):
@@ -327,7 +330,7 @@ class Group:
             stop(f"{cause}. To go on, run this once with --accept {kind}. Load any segments that it affects again.")
         self.require_no_members(self.name)
         self.commit(offsets)
-        self.leave_places({number: [uuid.uuid4().hex[:16]] for number in offsets})
+        self.forget_places(offsets)
         log(f"accepted that {cause}. Now start without --accept.")
         sys.exit()
 
@@ -485,7 +488,8 @@ class Copier:
                 # Only now, so that a crash repeats messages and never loses one.
                 lasts = {each.partition(): each for each in messages if not is_end(each)}
                 self.traces |= {number: self.group.trace_of(last) for number, last in lasts.items()}
-                self.group.leave_places({number: self.traces[number].split()[1:] for number in lasts})
+                further = [number for number, last in lasts.items() if last.offset() > self.saved_through[number]]
+                self.group.leave_places({number: self.traces[number].split()[1:] for number in further})
                 self.commit({each.partition(): offset_after(each) for each in messages})
 
     def take_over(self, consumer, partitions):
@@ -506,8 +510,10 @@ class Copier:
         if self.group.rewritten(saved) | self.group.skipped(self.next_offsets, {number: self.traces[number] for number in self.unchecked}):
             raise kafka.KafkaException("a partition has lost messages that were saved")
         # Offsets that an operator has set have no metadata, and are obeyed. Others are old, and a replay could undo a deletion.
+        obeyed = [number for number in saved if not self.traces[number]]
+        self.group.forget_places(obeyed)  # Now, since any commit writes metadata.
         for number in self.unchecked:
-            self.saved_through[number] = int(saved[number].split()[1]) if number in saved and self.traces[number] else -1
+            self.saved_through[number] = int(saved[number].split()[1]) if number in saved and number not in obeyed else -1
         self.unchecked = []
 
     def save(self, messages):

@@ -7,7 +7,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import reach.load.input.BadInput;
 import reach.load.row.ChangeColumns;
 import reach.load.row.Op;
@@ -175,11 +178,12 @@ final class DeltaCommits {
       }
     }
     changes.addAll(adds);
+    Set<String> moved = holdsUnversioned && preimageRows > 1 ? movedSpellings() : Set.of();
     for (PairChange change : holdsUnversioned ? changes : List.<PairChange>of()) {
       if (change.removes()) {
         unordered.remove(change);
       } else if (isRemovedToo.getOrDefault(change.spelling(), false)) {
-        if (preimageRows > 1) {
+        if (moved.contains(change.spelling())) {
           // One commit may have added the pair, and the next removed it.
           unordered.remove(change);
         }
@@ -193,5 +197,14 @@ final class DeltaCommits {
     if (!unordered.isInDoubt()) {
       changes.forEach(out);
     }
+  }
+
+  /// Those of the preimages whose postimage, which has the same place in its list, is another pair.
+  private Set<String> movedSpellings() {
+    return IntStream.range(0, removals.size())
+        .filter(
+            at -> at >= adds.size() || !adds.get(at).spelling().equals(removals.get(at).spelling()))
+        .mapToObj(at -> removals.get(at).spelling())
+        .collect(Collectors.toSet());
   }
 }

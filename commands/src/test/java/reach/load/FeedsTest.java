@@ -194,8 +194,8 @@ class FeedsTest {
         a,h1,update_preimage
         a,h1,update_postimage
         a,h2,update_preimage
-        b,h2,update_postimage
         a,h3,update_preimage
+        b,h2,update_postimage
         a,h3,update_postimage
         b,h4,update_preimage
         c,h4,update_postimage

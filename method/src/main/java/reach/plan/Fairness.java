@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.question.Audience;
 import reach.sketch.Arc;
@@ -47,10 +48,14 @@ public final class Fairness {
     boolean passesFor(long reach);
   }
 
-  /// The largest first.
   private final List<Name> names;
 
-  public Fairness(RoaringBitmap named, SizeTable sizes) {
+  /// @param lists the largest of each are tested, so that one cannot crowd out another's
+  public Fairness(List<RoaringBitmap> lists, SizeTable sizes) {
+    names = lists.stream().flatMap(list -> largestOf(list, sizes)).distinct().toList();
+  }
+
+  private static Stream<Name> largestOf(RoaringBitmap named, SizeTable sizes) {
     // The table's highest size stands for any from there on.
     List<Name> large =
         Arrays.stream(named.toArray())
@@ -60,7 +65,7 @@ public final class Fairness {
             .toList();
     // Numbers must not decide a tie.
     int tooSmall = large.size() > MOST_NAMES ? large.get(MOST_NAMES).size : 0;
-    names = large.stream().filter(name -> name.size > tooSmall).toList();
+    return large.stream().filter(name -> name.size > tooSmall);
   }
 
   public Test of(Arc circle, Source source) {

@@ -179,7 +179,7 @@ class ErasureAfterBackupIT extends WithCluster {
   @Test
   void keysOutliveARollThatWaitsOnlyForTheStatus() throws Exception {
     try (var s3 = new S3Server(temp.resolve("s3"))) {
-      up("--port", TestPorts.reserve(), "--nodes", 3).succeeded();
+      up("--port", TestPorts.reserve(), "--nodes", 7).succeeded();
       ingest("a");
       withKeys(s3.environment(), "backup", "--to", BUCKET).succeeded();
       for (int node : gateways().reversed()) {

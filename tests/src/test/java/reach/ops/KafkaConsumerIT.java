@@ -641,6 +641,32 @@ class KafkaConsumerIT extends WithCluster {
   }
 
   @Test
+  void aRestartEndsNeitherAReplayNorThePassingOver() throws Exception {
+    publish(0, message("s", "a", "add"));
+    copyThrough("1");
+    String old = Files.readString(offsets());
+    publish(0, message("t", "b", "add"), message("t", "c", "add"));
+    copyThrough("3");
+    run("delete", "t").succeeded();
+
+    Files.writeString(offsets(), old);
+    Path polled = Files.writeString(temp.resolve("polled"), "2");
+    copyThrough("2");
+    Files.delete(polled);
+    publish(0, message("t", "d", "add"));
+    copyThrough("4");
+    assertThat(count("t")).isEqualTo(1);
+
+    Files.writeString(offsets(), "1");
+    publish(0, message("t", "e", "add").replace("}", ", \"note\": 1}"));
+    assertThat(refusal()).contains("--ignore-field");
+    // As the commit before a batch's repeat leaves them.
+    Files.writeString(offsets(), old);
+    copyThrough("5", "--ignore-field", "note");
+    assertThat(count("t")).isEqualTo(4);
+  }
+
+  @Test
   void messagesThatTakeTheOffsetsOfALostAbortedTailStopIt() throws Exception {
     String first = message("s", "a", "add");
     publish(0, first, "!" + message("s", "b", "add"), "");

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.Pricing;
@@ -70,6 +71,10 @@ class SavedPlansTest {
     data.add("neighbour", data.fresh((HOMES - most.length) * 93 / 100));
     int[] elsewhere = data.fresh(1_000_000);
     data.add("mostly-bought", most, abroad, elsewhere);
+    int[] unreached =
+        Arrays.stream(homes).filter(home -> Arrays.binarySearch(most, home) < 0).toArray();
+    data.add("offer/unreached", unreached, abroad);
+    data.add("offer/rival", SetSystem.some(homes, unreached.length * 97 / 100, random), abroad);
     PairSource source = data.source();
     lab = new Lab(source, dir);
     var table = new Int2IntOpenHashMap();
@@ -136,6 +141,22 @@ class SavedPlansTest {
   void whatItLeftOfAStateBeatsASmallerNeighbour() {
     Ask ask = Ask.plan(1).among("state", "neighbour", "mostly-bought").noneOf("most");
     assertThat(Ask.ids(lab.plan(ask.request(), SPEC))).containsExactly("state");
+  }
+
+  @Test
+  void theFloorIsTrueIfAPrefixOffersWhatItLeft() {
+    checkFloor(Ask.plan(1).from("offer/").allOf("state"));
+  }
+
+  @Test
+  @ExpectedToFail("no segment of an open pool is tested")
+  void theFloorIsTrueIfAnOpenPoolHasWhatItLeft() {
+    checkFloor(Ask.plan(1).allOf("state").barring("broad/", "chain/", "most", "half"));
+  }
+
+  private static void checkFloor(Ask ask) {
+    Lab.Score score = lab.score(ask.request(), SPEC);
+    assertThat(score.quality()).isGreaterThanOrEqualTo(score.answer().qualityFloor());
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ id             the topic's ID
 policy         the topic's cleanup.policy
 offsets/GROUP  a line for each partition: its offset, and after a space any metadata
 elsewhere      the partitions that a paused member has
+polled         the offset at which a member's polls end
 standby        while it exists, a member that joins waits for its partitions
 incremental    while it exists, a member that joins is given its partitions one by one
 busy           while it exists, a member stays inside the library, and makes the file `inside`
@@ -105,6 +106,8 @@ class Consumer:
         messages = []
         for number, position in self.positions.items():
             lines, oldest = self.lines(number), int(read(self.folder / "oldest", "0"))
+            if self.joined:
+                lines = lines[: int(read(self.folder / "polled", str(len(lines))))]
             if position < oldest and not self.resets:
                 return [Message(number, position, b"", KafkaError("the offset is out of range"))]
             messages += [Message(number, at, lines[at]) for at in range(max(position, oldest), len(lines)) if lines[at]]
