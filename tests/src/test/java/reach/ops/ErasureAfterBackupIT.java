@@ -187,7 +187,7 @@ class ErasureAfterBackupIT extends WithCluster {
         start(node);
         awaitHealthy();
       }
-      assertThat(erase("a-1").savedForRestore()).isTrue();
+      assertThat(erase(gateways().getFirst(), "a-1").savedForRestore()).isTrue();
     }
   }
 

@@ -74,7 +74,9 @@ class SavedPlansTest {
     int[] unreached =
         Arrays.stream(homes).filter(home -> Arrays.binarySearch(most, home) < 0).toArray();
     data.add("offer/unreached", unreached, abroad);
-    data.add("offer/rival", SetSystem.some(homes, unreached.length * 97 / 100, random), abroad);
+    double share = 0.97 * unreached.length / HOMES;
+    int[] rival = Arrays.stream(homes).filter(_ -> random.nextDouble() < share).toArray();
+    data.add("offer/rival", rival, abroad, elsewhere);
     PairSource source = data.source();
     lab = new Lab(source, dir);
     var table = new Int2IntOpenHashMap();
