@@ -74,7 +74,7 @@ class SavedPlansTest {
     int[] unreached =
         Arrays.stream(homes).filter(home -> Arrays.binarySearch(most, home) < 0).toArray();
     data.add("offer/unreached", unreached, abroad);
-    double share = 0.97 * unreached.length / HOMES;
+    double share = 0.94 * unreached.length / HOMES;
     int[] rival = Arrays.stream(homes).filter(_ -> random.nextDouble() < share).toArray();
     data.add("offer/rival", rival, abroad, elsewhere);
     PairSource source = data.source();
@@ -146,19 +146,20 @@ class SavedPlansTest {
   }
 
   @Test
-  void theFloorIsTrueIfAPrefixOffersWhatItLeft() {
-    checkFloor(Ask.plan(1).from("offer/").allOf("state"));
+  void whatItLeftIsFoundByAPrefixToo() {
+    checkQuality(Ask.plan(1).from("offer/").allOf("state"));
   }
 
   @Test
   @ExpectedToFail("no segment of an open pool is tested")
-  void theFloorIsTrueIfAnOpenPoolHasWhatItLeft() {
-    checkFloor(Ask.plan(1).allOf("state").barring("broad/", "chain/", "most", "half"));
+  void whatItLeftIsFoundInAnOpenPool() {
+    checkQuality(Ask.plan(1).allOf("state").barring("broad/", "chain/", "most", "half"));
   }
 
-  private static void checkFloor(Ask ask) {
+  private static void checkQuality(Ask ask) {
     Lab.Score score = lab.score(ask.request(), SPEC);
-    assertThat(score.quality()).isGreaterThanOrEqualTo(score.answer().qualityFloor());
+    assertThat(score.quality())
+        .isGreaterThanOrEqualTo(Math.max(0.95, score.answer().qualityFloor()));
   }
 
   @ParameterizedTest
