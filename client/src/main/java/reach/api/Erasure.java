@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 /// @param erasedBefore how many were erased already, which says nothing of their form.
 /// @param inOtherEncoding how many are digests that still have pairs in Base64 and were given in
 ///   hexadecimal, or the reverse. It is null in place of 0. Only release 0.8.0 leaves any.
-/// @param withLeadingZeros how many, of a sample of the numbers that had no pair, have some with
-///   zeros in front. Those are not erased. It is null in place of 0, and a replay counts it anew.
+/// @param withLeadingZeros how many, of a sample of the numbers and digests that had no pair, have
+///   some with zeros in front. Those are not erased. It is null in place of 0, and a replay counts
+///   it anew.
 /// @param savedForRestore whether every place of the cluster's backups has it, so that a restore
 ///   keeps the households out. It is null if there is no such place.
 public record Erasure(

@@ -210,7 +210,7 @@ public final class EraseCommand implements Callable<Integer> {
     }
     if (withLeadingZeros.get() > 0) {
       Terminal.error(
-          "the cluster has at least %s of these numbers with leading zeros, and those households are not erased. Write them as they were loaded and erase them, or pass --allow-unknown"
+          "the cluster has at least %s of these IDs with leading zeros, and those households are not erased. Write them as they were loaded and erase them, or pass --allow-unknown"
               .formatted(Words.grouped(withLeadingZeros.get())));
       return Terminal.FAILED;
     }

@@ -132,6 +132,14 @@ class ErasuresTest extends WithGateway {
   }
 
   @Test
+  void aDigestThatHasPairsWithItsLeadingZerosIsCounted() {
+    server.knownAt = _ -> Set.of(Household.of("00" + "a".repeat(62)));
+    server.erasedAt = _ -> Stream.empty();
+    var answer = json(post("", "A".repeat(62), "b".repeat(63)), 200);
+    assertThat(answer.path("with_leading_zeros").asInt(0)).isOne();
+  }
+
+  @Test
   void foundCountsEachIdThatWasKnownJustBeforeInEitherCaseOnce() {
     var known =
         Stream.of("h-1", "a".repeat(32), "A".repeat(32), "b".repeat(32))

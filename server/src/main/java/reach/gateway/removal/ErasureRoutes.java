@@ -96,7 +96,7 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
     long snapshot = saved.snapshot();
     Deadline finding = exchange.deadline().atMost(FINDING_TIME);
     SavedForRestore now = SavedForRestore.save(backend, snapshot, finding);
-    Count count = count(distinct, spellings, Math.min(snapshot, repeated) - 1, finding);
+    Count count = count(distinct, speller, spellings, Math.min(snapshot, repeated) - 1, finding);
     long figure = idempotency.agreed(now.flip(count.figure()));
     SavedForRestore forRestore = SavedForRestore.in(figure);
     long agreed = forRestore.flip(figure);
@@ -126,7 +126,11 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
   ///
   /// @param spellings those of each of `distinct`
   private Count count(
-      List<String> distinct, List<List<Household>> spellings, long before, Deadline deadline) {
+      List<String> distinct,
+      Spellings speller,
+      List<List<Household>> spellings,
+      long before,
+      Deadline deadline) {
     try {
       long either = 0;
       List<String> missed = new ArrayList<>();
@@ -141,17 +145,21 @@ public record ErasureRoutes(Backend backend, RemovalRoom room, Sharding sharding
             .filter(at -> spellings.get(at).stream().noneMatch(withPairs::contains))
             .forEach(at -> missed.add(distinct.get(at)));
       }
-      long found = distinct.size() - missed.size();
+      int found = distinct.size() - missed.size();
       return new Count(
           ((either - found + 1) << COUNT_BITS) | found,
-          withZeros(distinct, missed, before, deadline));
+          withPairs(LostZeros.guessesFor(missed, distinct), speller, before, deadline));
     } catch (Refusal _) {
       return new Count(UNKNOWN, 0);
     }
   }
 
-  private int withZeros(List<String> listed, List<String> missed, long before, Deadline deadline) {
-    List<List<Household>> guesses = LostZeros.guessesFor(missed, listed);
+  private int withPairs(List<List<String>> ids, Spellings speller, long before, Deadline deadline) {
+    List<List<Household>> guesses =
+        ids.stream()
+            .filter(each -> !each.isEmpty())
+            .map(each -> each.stream().flatMap(id -> speller.of(id).stream()).toList())
+            .toList();
     if (guesses.isEmpty()) {
       return 0;
     }
