@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 import reach.api.DigestText;
 import reach.api.SegmentList;
@@ -817,6 +818,18 @@ class CommandsTest {
       assertThat(run(new EraseCommand(), 200, withZeros, "--allow-unknown", list).code()).isZero();
       assertThat(run(new EraseCommand(), 200, answer + "}", list).code()).isZero();
     }
+  }
+
+  @Test
+  @ExpectedToFail("the cluster does not remember which erased IDs had pairs")
+  void theRetryOfAnErasureWithAnOddTraitFailsToo() throws IOException {
+    List<String> names =
+        IntStream.range(0, 500).mapToObj(n -> (n % 9 == 0 ? "rené-" : "ann-") + n).toList();
+    assertThat(erase(names, id -> id.startsWith("ann")).code()).isOne();
+
+    String answer = "{\"erasure\":\"e\",\"snapshot\":9,\"found\":0,\"erased_before\":500}";
+    assertThat(run(new EraseCommand(), 200, answer, folder.resolve("a.csv").toString()).code())
+        .isOne();
   }
 
   private Run erase(List<String> ids, Predicate<String> isKnown) throws IOException {
