@@ -13,6 +13,9 @@ const MOST_PLANS = 20;
 const HOPELESS = 1.1;
 /** If the plan that ignores prices falls short, budgets of these many times its cost are tried. */
 const TRIED_BUDGETS = [4, 1, 0.5, 0.25];
+/** To tell whether more picks would reach a goal, `k` is raised this many times in each step. */
+const MORE_PICKS = 10;
+const MAX_K = 10_000;
 
 const percentIn = (goal) => Number(/^(\d{1,3}(?:[.,]\d+)?) ?%$/.exec(goal)?.[1].replace(",", "."));
 
@@ -40,11 +43,20 @@ export async function planGoal({ goal, ...asked }, signal) {
   if (isPriced) first = await byWeighingPrices(free, first, wanted, plan);
   if (first.answer.reach < wanted) {
     const nearest = first.answer.reach <= answer.reach || first.answer.cost > budget ? widest : first;
-    return unreached(nearest, first.answer.segments.length === asked.k ? "allow more segments" : "widen the pool");
+    return unreached(nearest, (await morePicksReach(free, first, wanted, plan)) ? "allow more segments" : "widen the pool");
   }
   const best = await (isPriced ? cheapest : shortest)(widest.question, first, wanted, plan);
   if (!best) return unreached(widest, "raise the budget");
   return { ...best, note: `The goal is ${count(wanted, "household")}. No plan ${isPriced ? "that costs less" : "with fewer picks"} was found to reach it.` };
+}
+
+/** A plan that falls short with all its picks may still have all that the pool can reach. */
+async function morePicksReach(question, { answer }, wanted, plan) {
+  const { k } = question;
+  if (answer.segments.length < k || answer.pool_exhausted || k === MAX_K) return false;
+  const wider = { ...question, k: Math.min(MORE_PICKS * k, MAX_K) };
+  const longer = await filled(wider, await plan(wider), wanted, plan);
+  return longer.answer.reach >= wanted || morePicksReach(wider, longer, wanted, plan);
 }
 
 /** Nothing if the budget is less than the included segments cost. */

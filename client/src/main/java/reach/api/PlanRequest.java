@@ -24,6 +24,8 @@ public record PlanRequest(
     Pricing pricing,
     When when) {
 
+  public static final int MAX_K = 10_000;
+
   /// A question that ignores prices.
   public PlanRequest(
       int k,

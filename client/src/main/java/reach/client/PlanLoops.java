@@ -36,6 +36,9 @@ record PlanLoops(Function<PlanRequest, PlanAnswer> planner) {
   /// are tried.
   private static final List<Double> TRIED_BUDGETS = List.of(4.0, 1.0, 0.5, 0.25);
 
+  /// To tell whether more picks would reach a goal, `k` is raised this many times in each step.
+  private static final int MORE_PICKS = 10;
+
   private static final MathContext BUDGET_DIGITS = new MathContext(5, RoundingMode.DOWN);
 
   BudgetCurve curve(PlanRequest request, int points) {
@@ -99,7 +102,7 @@ record PlanLoops(Function<PlanRequest, PlanAnswer> planner) {
     PlanAnswer plan = filled(free, first, wanted);
     plan = isPriced ? byWeighingPrices(free, plan, wanted) : plan;
     if (plan.reach() < wanted) {
-      Goal.Limit limit = plan.segments().size() == asked.k() ? Goal.Limit.PICKS : Goal.Limit.POOL;
+      Goal.Limit limit = morePicksReach(free, plan, wanted) ? Goal.Limit.PICKS : Goal.Limit.POOL;
       boolean nearer = plan.reach() > widest.reach() && isWithin(plan, budget);
       return new Goal.Result(wanted, target, nearer ? plan : widest, limit);
     }
@@ -109,6 +112,18 @@ record PlanLoops(Function<PlanRequest, PlanAnswer> planner) {
     return cheapest(request, plan, wanted)
         .map(cheapest -> new Goal.Result(wanted, target, cheapest, null))
         .orElseGet(() -> new Goal.Result(wanted, target, widest, Goal.Limit.BUDGET));
+  }
+
+  /// A plan that falls short with all its picks may still have all that the pool can reach.
+  private boolean morePicksReach(PlanRequest request, PlanAnswer plan, long wanted) {
+    int k = request.k();
+    if (plan.segments().size() < k || plan.poolExhausted() || k == PlanRequest.MAX_K) {
+      return false;
+    }
+    PlanRequest wider =
+        request.withPicks(Math.min(MORE_PICKS * k, PlanRequest.MAX_K), request.include());
+    PlanAnswer longer = filled(wider, planner.apply(wider), wanted);
+    return longer.reach() >= wanted || morePicksReach(wider, longer, wanted);
   }
 
   private static boolean isWithin(PlanAnswer plan, @Nullable BigDecimal budget) {

@@ -101,6 +101,22 @@ class PlanLoopsTest {
     assertThat(poor.plan().reach()).isEqualTo(45);
   }
 
+  /// Without the largest segment, the pool has 39, and they reach 780.
+  @ParameterizedTest
+  @CsvSource({"1, 780, PICKS", "38, 780, PICKS", "1, 781, POOL", "3, 781, POOL", "39, 781, POOL"})
+  void picksAreBlamedOnlyIfMoreWouldReachTheGoal(int k, long goal, Goal.Limit limit) {
+    for (PlanRequest request : List.of(PLAIN, PRICED, within(1_000_000))) {
+      PlanRequest narrow =
+          request
+              .withPicks(k, List.of())
+              .withTarget(new Target(List.of(), List.of(), List.of("40")));
+      Goal.Result result = loops.goal(narrow, Goal.ofHouseholds(goal));
+
+      assertThat(result.limit()).isEqualTo(limit);
+      assertThat(result.plan().segments()).hasSizeLessThanOrEqualTo(k);
+    }
+  }
+
   @Test
   void aBudgetThatOnlyJustPaysForAGoalReachesIt() {
     spent = 0.98;

@@ -948,6 +948,14 @@ class PageIT {
   }
 
   @Test
+  void aGoalAsksForMoreSegmentsOnlyIfThoseWouldReachIt() {
+    browser.open(page + "#k=1&pool_prefix=cars/&all_of=geo/ohio&goal=60&v=2");
+    browser.awaitText("#goal-note", "it reaches 50. Lower the goal, or allow more segments.");
+    browser.open(page + "#k=1&pool_prefix=cars/&exclude=cars/used&all_of=geo/ohio&goal=60&v=2");
+    browser.awaitText("#goal-note", "it reaches 20. Lower the goal, or widen the pool.");
+  }
+
+  @Test
   void aGoalGivesTheFewestPicksOrSaysHowMuchCanBeReached() {
     browser.open(page + "#k=5&pool_prefix=cars/&all_of=geo/ohio&goal=80%25&v=2");
     browser.awaitText("#goal-note", "The goal is 48 households. No plan with fewer picks");

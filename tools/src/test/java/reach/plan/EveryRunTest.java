@@ -9,11 +9,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.PlanRequest;
 import reach.api.Pricing;
 import reach.generate.PairSource;
@@ -89,6 +91,17 @@ class EveryRunTest {
     inLab(lab -> lab.score(request, 1, SCALED).expectThePromise("the plan"));
   }
 
+  @Test
+  void aFamilyBesideDearSegmentsIsFollowedWithSmallerSprints() throws IOException {
+    expectAFamilyBesideDearSegments(800, 4_000, ScaledBoundsTest.scaled(Ask.seeded(1), 8));
+  }
+
+  @Test
+  @ExpectedToFail("at one step a leg, even the smallest sprints would use up the allowance")
+  void aFamilyBesideDearSegmentsIsFoundWhereItsLegsAreTooDear() throws IOException {
+    expectAFamilyBesideDearSegments(1_500, 2_000, SCALED);
+  }
+
   /// Sizes and prices alone show that the money could buy no more.
   @Test
   void aPlanThatSizesBoundReadsNoMoreForTheYardsticksRuns() throws IOException {
@@ -102,6 +115,29 @@ class EveryRunTest {
                 .isLessThanOrEqualTo(3));
   }
 
+  /// Each band leads by one household, and only once the last is picked, so a leg makes few steps
+  /// sure. The plan that ignores prices takes the premium segments, and never meets the bands.
+  private void expectAFamilyBesideDearSegments(int size, int crowd, Budgets budgets)
+      throws IOException {
+    int k = 60;
+    int[] homes = data.fresh(2 * size * k);
+    List<int[]> likes = Stream.generate(() -> draw(homes, size)).limit(crowd).toList();
+    for (int i = 0; i < likes.size(); i++) {
+      data.add("m/like/" + i + "@1000", likes.get(i));
+    }
+    for (int band = 0, at = 0, width = 0; band < k; band++, at += width) {
+      if (band <= k / 2) {
+        width = 1 + mostFrom(homes[at], likes);
+      }
+      data.add("m/band/" + band + "@1000", Arrays.copyOfRange(homes, at, at + width));
+    }
+    for (int i = 0; i < 70; i++) {
+      data.add("m/premium/" + i + "@25000", draw(homes, size * 8 / 5));
+    }
+    PlanRequest request = within(1.15 * k * size, Ask.plan(k));
+    inLab(lab -> lab.score(request, 1, budgets).expectThePromise("the plan"));
+  }
+
   private static void expectThePromise(PricedLab lab, PlanRequest request) {
     lab.score(request, 1, SCALED).expectThePromise("with trials, " + request);
     lab.score(request, 1, SCALED.withoutTrials()).expectThePromise("without, " + request);
@@ -113,6 +149,14 @@ class EveryRunTest {
       String id = "m/%s/%d@%d".formatted(name, i, price);
       data.add(id, Arrays.copyOfRange(matched, i * size, (i + 1) * size));
     }
+  }
+
+  /// The most households that any segment has from one on.
+  private static int mostFrom(int first, List<int[]> segments) {
+    return segments.stream()
+        .mapToInt(segment -> (int) Arrays.stream(segment).filter(home -> home >= first).count())
+        .max()
+        .orElseThrow();
   }
 
   private int[] draw(int[] among, int count) {

@@ -80,6 +80,10 @@ final class Course {
     return allowance.firstSprint(costOfSums);
   }
 
+  double nextSprint(double last, double legs, double overhead, double pairCost) {
+    return allowance.nextSprint(last, legs, overhead, pairCost);
+  }
+
   double spent() {
     return spent;
   }

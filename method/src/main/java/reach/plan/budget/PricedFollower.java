@@ -136,12 +136,20 @@ final class PricedFollower {
         break;
       }
       Map<Audience, List<Stride>> strides = advance(sprint);
+      double costOfLeaders = sprinter.shareOfLeaders(sprint) * (course.spent() - before);
       if (legs == Allowance.MOST_LEGS || !cover(strides, sprint.places())) {
         draftTheRest(sprint);
         break;
       }
-      giveUpTheSlow(course.spent() - before);
-      budget *= strides.isEmpty() ? 1 : 2;
+      if (!strides.isEmpty()) {
+        double overhead = course.spent() - before - costOfLeaders;
+        double pairCost = costOfLeaders / budget;
+        budget =
+            sprinter.canGrowToAll(pairCost)
+                ? 2 * budget
+                : course.nextSprint(budget, legsToCome(strides), overhead, pairCost);
+        giveUpTheSlow(overhead + Math.min(costOfLeaders, pairCost * budget));
+      }
     }
     trails.stream()
         .filter(trail -> !finished.contains(trail.worth()) && !leaves(trail))
@@ -153,13 +161,28 @@ final class PricedFollower {
     return fitter.atWorth(leader.list, leader.worth);
   }
 
+  /// How many more legs the slowest run would take at the last one's pace.
+  private double legsToCome(Map<Audience, List<Stride>> strides) {
+    return strides.values().stream()
+        .flatMap(List::stream)
+        .mapToDouble(
+            stride ->
+                (double) (stepsOf(stride.trail) - stride.trail.picks().length)
+                    / stride.steps.size())
+        .reduce(1, Math::max);
+  }
+
+  /// How many steps a whole run takes on the sample.
+  private int stepsOf(Trail trail) {
+    return draft.search().yardstickAt(trail.worth()).steps().size();
+  }
+
   /// In a crowd of like segments, a leg may make only one step sure. A run is given up as soon as
-  /// its pace shows that it would use up the allowance.
+  /// its pace shows that it would use up the allowance, even with smaller sprints.
   private void giveUpTheSlow(double costOfALeg) {
     for (Trail trail : trails) {
       int steps = trail.picks().length;
-      int all = draft.search().yardstickAt(trail.worth()).steps().size();
-      double legs = (LEFT_AFTER * all - steps) * trail.legs() / Math.max(1, steps);
+      double legs = (LEFT_AFTER * stepsOf(trail) - steps) * trail.legs() / Math.max(1, steps);
       if (trail.legs() >= PACED_LEGS
           && !finished.contains(trail.worth())
           && !course.hasRoomFor(legs * costOfALeg)

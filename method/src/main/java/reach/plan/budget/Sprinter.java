@@ -35,6 +35,9 @@ final class Sprinter {
   private final Course course;
   private @Nullable Sprint last;
 
+  /// The pairs that the last sprint would have had with no leaders.
+  private double keptPairs;
+
   /// @param draft on a sample, which says how large the target is
   Sprinter(Context context, Fitter fitter, PricedDraft draft, Rivals rivals, Course course) {
     this.context = context;
@@ -72,11 +75,25 @@ final class Sprinter {
     return last;
   }
 
+  /// The share of the last sprint that its leaders take. No budget makes the rest smaller.
+  double shareOfLeaders(Sprint sprint) {
+    return Math.max(0, 1 - keptPairs / Math.max(1, (double) sprint.list.pairs()));
+  }
+
+  /// Whether sprints that double would come to hold every rival within the allowance. Such a sprint
+  /// ends all the runs, however slow they have been.
+  boolean canGrowToAll(double pairCost) {
+    double pairs = Arrays.stream(rivals.sizes()).asDoubleStream().sum();
+    return pairs + draft.pairsOf(context.problem.include()) <= mostPairs(context, draft)
+        && course.hasRoomFor(2 * pairCost * Allowance.costOfColumns(pairs, rivals.count()));
+  }
+
   /// The trails take turns. Says whether the first leader of each fitted.
   private boolean addLeaders(BitSet places, List<Trail> trails, double budget) {
     double pairs =
         draft.pairsOf(context.problem.include())
             + places.stream().mapToDouble(place -> rivals.sizes()[place]).sum();
+    keptPairs = pairs;
     double most = mostPairs(context, draft);
     double room = Math.min(budget, most);
     int count = (int) (room / Allowance.costOfColumns(1, 1)) + 1;

@@ -63,11 +63,13 @@ public final class Allowance {
 
   /// Each sprint is twice the last while the steps go quickly. Where each pick decides the next, a
   /// large one settles hardly more than a small one, so all the legs to come get half of what is
-  /// left. None costs less than the sums after it.
+  /// left. None costs less than the rest of its leg.
   ///
   /// @param legs how many more there would be at the last one's pace
-  double nextSprint(double last, double legs, double costOfSums) {
-    double fair = Math.max(costOfSums, (limit - spent) / 2 / legs) / Sprint.PAIR_COST;
+  /// @param overhead what a leg costs however small its sprint is
+  /// @param pairCost what each pair of a sprint costs
+  public double nextSprint(double last, double legs, double overhead, double pairCost) {
+    double fair = Math.max(overhead, (limit - spent) / 2 / legs) / pairCost;
     return Math.min(2 * last, Math.max(LEAST_SPRINT * context.budgets.cheapPairs(), fair));
   }
 

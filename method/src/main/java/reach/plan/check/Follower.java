@@ -242,7 +242,8 @@ public final class Follower {
         // The rows that greedy covers can be far longer than the target's.
         long pairs = gains.cover(before.within(segmentsOf(sure)), (double) sum(sure));
         allowance.spend(Math.max(0, (double) pairs - cost));
-        budget = allowance.nextSprint(budget, (double) left() / Math.max(1, sure.size()), cost);
+        double legsToCome = (double) left() / Math.max(1, sure.size());
+        budget = allowance.nextSprint(budget, legsToCome, cost, Sprint.PAIR_COST);
         if (isShown(wanted, gains, next)) {
           return best();
         }

@@ -1,6 +1,7 @@
 package reach.gateway.http;
 
 import reach.api.IdLimits;
+import reach.api.PlanRequest;
 import reach.base.Words;
 
 /// The stated limits of the HTTP interface.
@@ -16,7 +17,7 @@ public final class Limits {
   public static final int CONTROL_BYTES = 64 << 10;
   public static final int LIST_IDS = IdLimits.PER_LIST;
   public static final int ALTERNATIVE_LISTS = 32;
-  public static final int K = 10_000;
+  public static final int K = PlanRequest.MAX_K;
   public static final int TIMEOUT_MS = 3_600_000;
   public static final int SEARCH_RESULTS = 1_000;
 
