@@ -14,7 +14,7 @@
 |---|---|---|
 | before | 8.7; 39 | 15.2; 176 |
 | a first try, with only the sums as overhead | 9.7; 79 | 17.4; 271 |
-| now | 8.8; 39 | 15.4; 176 |
+| now | 8.8; 39 | 15.3; 176 |
 
 The first try fetched 3M kept pairs again in each leg, for only 1.2M of leaders.
 
