@@ -126,13 +126,15 @@ final class BackupWorkload implements AutoCloseable {
     return name.matches() ? Long.parseLong(name.group(1)) : -1;
   }
 
-  /// A copy of the place, made of links, without the backups after a snapshot.
+  /// A copy of the place, made of links, without the backups after a snapshot, and without the
+  /// saved erasures and their receipts.
   private String placeUpTo(long snapshot, String name) throws IOException {
     Path place = Path.of(place());
     Path copy = home.resolve(name);
     for (Path folder : List.of(place.resolve("backups"), place.resolve("chunks"))) {
       List<Path> files =
           children(folder)
+              .filter(path -> !path.endsWith(".receipts"))
               .flatMap(path -> Files.isDirectory(path) ? children(path) : Stream.of(path))
               .filter(file -> !file.getFileName().toString().matches("\\..*|.*\\.tmp"))
               .filter(file -> snapshotOf(file) <= snapshot)
