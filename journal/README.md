@@ -15,7 +15,7 @@ then. [The manual](../README.md#documentation) describes it as it is. [Bugs](#bu
 | Testing | [fault tests](fault-tests.md), [simulation](simulation.md), [the workload](workload.md), [the test of work](test-of-work.md), [bands](bands-in-the-benchmark.md) |
 | The code | [the server's size](server-size.md) |
 | 0.9.0 | [holding expiry when the date jumps](date-jumps.md), [one form for each length of digest](digest-forms.md), [counting failure domains](failure-domains.md), [inputs whose bytes have two readings](inputs-with-two-readings.md), [several selections, and words in any Unicode form](several-selections.md), [cheaper counts](cheaper-counts.md), [a dual bound before the challenge](dual-bound.md), [saving erasures in the backups' place](erasures-in-the-place.md), [two shapes that the benchmark lacked](like-and-crowd.md), [one follower, with sums at the groups](one-follower.md), [trimming the solver](solver-trims.md), [vector loops in the read path](vector-reads.md), [figures on the way to 0.9.0](figures-0.9.0.md), [one test for every size](a-test-for-every-size.md), [bitmaps and pieces in the cache](bitmaps-and-pieces.md), [what is neither solving nor reading](costs-of-a-call.md), [days from a column, and Delta's change feed](days-and-change-feeds.md), [the history of changes](history-of-changes.md), [reading from the near site](near-replicas.md), [overtaken batches keep their blocks](overtaken-blocks.md), [quick repairs, and not too many](quick-repair.md), [refusing at once](refusing-at-once.md), [restarting while a node is down](restarts-with-a-node-down.md), [segments like a seed](segments-like-a-seed.md), [slow links](slow-links.md), [the solver on live data](solver-on-live-data.md), [spools: a missing replica holds back only its own group](spools.md), [the tail of crowded and priced plans](tail-of-dear-plans.md), [ticks, and applying snapshots together](ticks.md), [what corrections cost](cost-of-corrections.md), [a gateway that starts](catching-up.md), [dear plans first](dear-plans-first.md), [the dearest plans of the benchmark](dearest-plans.md), [the fault runs of 0.9.0](fault-runs-0.9.0.md), [flat runs, from a real disk](flat-runs.md), [merging replies at the hubs](merging-at-hubs.md), [reads, merges and caches on two processors](reads-on-two-processors.md), [regrouping: a second set of groups on the same log](regrouping.md), [sign-on](sign-on.md), [upgrading a failure domain at a time](upgrading-by-domain.md), [choosing lists or rows from a disk](costs-on-a-disk.md), [the estimate for production](production-estimate.md), [late queues](late-queues.md), [following the yardstick](priced-follower.md), [old code that stays](old-code.md), [the independent check of 0.9.0](check-of-0.9.0.md) |
-| 0.10.0 | [blocks in pieces](blocks-in-pieces.md), [finding IDs that a tool has changed](changed-ids.md), [every run of the yardstick](every-run-of-the-yardstick.md), [samples that earlier answers cannot bias](fair-samples.md), [accounting for the heap](memory-accounting.md), [one exit for every plan](one-exit.md), [the snapshot of a time](times-of-snapshots.md), [two of four nodes](two-of-four.md), [whose keys and loads are](whose-keys.md) |
+| 0.10.0 | [blocks in pieces](blocks-in-pieces.md), [finding IDs that a tool has changed](changed-ids.md), [what the fixes of 0.10.0 cost](costs-of-0.10.0.md), [every run of the yardstick](every-run-of-the-yardstick.md), [samples that earlier answers cannot bias](fair-samples.md), [accounting for the heap](memory-accounting.md), [one exit for every plan](one-exit.md), [the snapshot of a time](times-of-snapshots.md), [two of four nodes](two-of-four.md), [whose keys and loads are](whose-keys.md) |
 | Past figures | [the baseline](00-baseline.md), [going up in size](scale.md), [0.3.0](figures-0.3.0.md), [0.5.0 and 0.6.0](figures-0.5.0-and-0.6.0.md), [on the way to 0.7.0](figures-0.7.0.md), [what the fixes of 0.8.0 cost](figures-0.8.0.md), [one dense replica](figures-of-one-dense-replica.md), [many machines, up to 0.5.0](figures-on-many-machines-0.5.0.md) |
 
 Older entries use words that the code has since dropped:
@@ -614,6 +614,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Feeds ended with their first JWT](bugs/feeds-end-with-their-jwt.md)
 - [Founding a cluster of mixed releases blamed the voters](bugs/founding-mixed-releases-blames-the-voters.md)
 - [A gateway waited six hours for groups that were dropped](bugs/gateway-waits-for-dropped-groups.md)
+- [Goals asked for picks that could not help](bugs/goals-asked-for-picks-that-could-not-help.md)
 - [Goals said what was not so](bugs/goals-said-what-was-not-so.md)
 - [Voters on images lost batches while the nodes that knew were away](bugs/images-beside-nodes-that-are-away.md)
 - [The Kafka example reordered a household's changes in two forms](bugs/kafka-consumer-reorders-two-forms.md)
@@ -623,6 +624,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [The Kafka example skipped messages after a lost tail that was aborted](bugs/kafka-skips-after-an-aborted-tail.md)
 - [Half of all large Delta overwrites were refused](bugs/large-delta-commits-are-refused.md)
 - [A few late rows made a load hundreds of times slower](bugs/late-rows-take-a-batch-for-every-few.md)
+- [Narrowed rules let changed IDs through again](bugs/narrowed-rules-let-changed-ids-through.md)
 - [Old groups kept the new ones out of the heap](bugs/old-groups-keep-new-ones-out-of-the-heap.md)
 - [One-core shard nodes fell silent as they turned to vector loops](bugs/one-core-nodes-fall-silent.md)
 - [One odd key kept an issuer's withdrawn key in force](bugs/one-odd-key-freezes-the-issuers-keys.md)
@@ -631,6 +633,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [The places of erasures had no owner](bugs/places-had-no-owner.md)
 - [Plans fell between two thresholds](bugs/plans-fall-between-two-thresholds.md)
 - [Plans with a budget skipped the yardstick's best run](bugs/priced-plans-skipped-runs.md)
+- [Plans with a budget gave up runs that they could afford](bugs/priced-sprints-always-doubled.md)
 - [Every reader of a regrouped cluster had each block cut again](bugs/regrouped-blocks-are-cut-for-every-reader.md)
 - [A regrouping filled the shard disks, or went on with a full log](bugs/regrouping-fills-disks.md)
 - [A repeated deletion took the decoded segment](bugs/repeated-deletion-takes-the-decoded-segment.md)

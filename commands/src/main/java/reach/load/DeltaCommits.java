@@ -30,6 +30,8 @@ import reach.load.row.RowChange;
 ///
 /// One serves all the inputs that are read in turn.
 final class DeltaCommits {
+  private static final byte[] NO_SEGMENT = {};
+
   private static final int MOST_HELD = 200_000;
   private static final int MOST_REMEMBERED = 3_000_000;
   private static final int MOST_HEAP_BYTES = 16 << 20;
@@ -178,12 +180,12 @@ final class DeltaCommits {
       }
     }
     changes.addAll(adds);
-    Set<String> moved = holdsUnversioned && preimageRows > 1 ? movedSpellings() : Set.of();
+    Set<Long> moved = holdsUnversioned && preimageRows > 1 ? movedHouseholds() : Set.of();
     for (PairChange change : holdsUnversioned ? changes : List.<PairChange>of()) {
       if (change.removes()) {
         unordered.remove(change);
       } else if (isRemovedToo.getOrDefault(change.spelling(), false)) {
-        if (moved.contains(change.spelling())) {
+        if (moved.contains(PairKey.of(NO_SEGMENT, change.household()))) {
           // One commit may have added the pair, and the next removed it.
           unordered.remove(change);
         }
@@ -199,12 +201,13 @@ final class DeltaCommits {
     }
   }
 
-  /// Those of the preimages whose postimage, which has the same place in its list, is another pair.
-  private Set<String> movedSpellings() {
+  /// The keys of those with a preimage whose postimage, which has the same place in its list, is
+  /// another pair.
+  private Set<Long> movedHouseholds() {
     return IntStream.range(0, removals.size())
         .filter(
             at -> at >= adds.size() || !adds.get(at).spelling().equals(removals.get(at).spelling()))
-        .mapToObj(at -> removals.get(at).spelling())
+        .mapToObj(at -> PairKey.of(NO_SEGMENT, removals.get(at).household()))
         .collect(Collectors.toSet());
   }
 }

@@ -59,6 +59,7 @@ class ChangedIdsTest {
   static Stream<Arguments> changes() {
     return Stream.of(
         change("nearly a digest", random -> new BigInteger(256, random).toString(16)),
+        change("masked", random -> random.nextInt(2_000_000, 9_999_999) + "XXX"),
         change("nearly a digest", random -> new BigInteger(bytes(random, 16)).toString(16)),
         change(
             "nearly a UUID",

@@ -206,6 +206,19 @@ class FeedsTest {
   }
 
   @Test
+  void twoMovesOfAHouseholdAreNotTakenForOneThoughSortingLinesUpAPair() {
+    String sorted =
+        """
+        segment,household,_change_type
+        lead,h1,update_preimage
+        trial,h1,update_preimage
+        paid,h1,update_postimage
+        trial,h1,update_postimage
+        """;
+    assertThat(Loaded.text(sorted, OP).refusal()).contains("_commit_version");
+  }
+
+  @Test
   void aCommitsRowsMayComeInAnyOrder() throws IOException {
     var random = new Random(2);
     Set<String> table = new HashSet<>();

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
+import reach.api.DigestForm;
 import reach.api.DigestText;
 import reach.base.Json;
 import reach.base.Reason;
@@ -137,6 +138,29 @@ class ErasuresTest extends WithGateway {
     server.erasedAt = _ -> Stream.empty();
     var answer = json(post("", "A".repeat(62), "b".repeat(63)), 200);
     assertThat(answer.path("with_leading_zeros").asInt(0)).isOne();
+  }
+
+  @Test
+  void soIsALongNumberAndOneThatHasLostManyZeros() {
+    String account = "1".repeat(21);
+    server.knownAt =
+        _ ->
+            Stream.of("0" + account, "0000012345", "1000000000")
+                .map(Household::of)
+                .collect(Collectors.toSet());
+    server.erasedAt = _ -> Stream.empty();
+    assertThat(json(post("", account), 200).path("with_leading_zeros").asInt(0)).isOne();
+    assertThat(json(post("", "12345", "1000000000"), 200).path("with_leading_zeros").asInt(0))
+        .isOne();
+  }
+
+  @Test
+  @ExpectedToFail("a twin is erased only in the forms that the cluster has had")
+  void aUuidStaysErasedWithoutDashesUnderALaterForm() {
+    String uuid = "123e4567-e89b-12d3-a456-426614174000";
+    json(post("", uuid), 200);
+    String later = DigestText.converted(uuid.replace("-", ""), DigestForm.BASE64);
+    assertThat(erased()).contains(Household.of(later).position());
   }
 
   @Test

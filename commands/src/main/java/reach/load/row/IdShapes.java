@@ -21,9 +21,10 @@ public final class IdShapes {
   private static final int NARROWEST_LINE = 60;
 
   /// Stars and bullets are refused in any ID. Three of these may be part of a code, as of a bank's.
-  /// A mask has more, or stands in an address or for a group of digits.
+  /// A mask has more, or stands in an address or among digits.
   private static final Pattern FILLER =
-      Pattern.compile("([xX#])\\1\\1(?:\\1|[-. ]\\1\\1|.*@)|\\d[-. ]([xX#])\\2\\2");
+      Pattern.compile(
+          "([xX#])\\1\\1(?:\\1|[-. ]\\1\\1|.*@)|\\d[-. ]([xX#])\\2\\2|^\\+?\\d*([xX#])\\3\\3\\d*$");
 
   /// Padded Base64 of a digest's length, whose letters all have one case.
   private static final Pattern ONE_CASE =

@@ -15,7 +15,7 @@ import reach.api.DigestText;
 /// Guesses what an erasure's numbers or digests were, if a tool has taken off their leading zeros.
 final class LostZeros {
   private static final int SAMPLED_OF_A_LENGTH = 250;
-  private static final Pattern NUMBER = Pattern.compile("[1-9]\\d{0,18}");
+  private static final Pattern NUMBER = Pattern.compile("[1-9]\\d{0,26}");
   private static final Pattern LONG_HEX = Pattern.compile("(?!0)\\p{XDigit}{28,127}");
 
   /// Beyond the width of the longest number, since that may have lost some too.
@@ -31,12 +31,21 @@ final class LostZeros {
     Set<String> erased = listed.stream().filter(id -> id.startsWith("0")).collect(toSet());
     List<String> numbers = sampleOf(missed.stream().filter(NUMBER.asMatchPredicate()));
     int widest = numbers.stream().mapToInt(String::length).max().orElse(0) + MOST_ZEROS;
+    int longest =
+        listed.stream().filter(NUMBER.asMatchPredicate()).mapToInt(String::length).max().orElse(0);
     List<String> digests = sampleOf(missed.stream().filter(LostZeros::isShortDigest));
     return Stream.concat(
-            numbers.stream().map(id -> padded(id, IntStream.rangeClosed(id.length() + 1, widest))),
+            numbers.stream().map(id -> padded(id, widthsOf(id, widest, longest))),
             digests.stream().map(id -> padded(id, digestLengthsOf(id))))
         .map(guesses -> guesses.filter(id -> !erased.contains(id)).toList())
         .toList();
+  }
+
+  /// @param longest of the list's numbers, which may have lost none
+  private static IntStream widthsOf(String number, int widest, int longest) {
+    return IntStream.concat(
+        IntStream.rangeClosed(number.length() + 1, widest),
+        IntStream.of(longest).filter(width -> width > widest));
   }
 
   private static List<String> sampleOf(Stream<String> ids) {
