@@ -16,8 +16,9 @@ import reach.sketch.Arc;
 public final class Fairness {
   private static final int MOST_NAMES = 16;
 
-  /// A plan that reaches fewer was not chosen on a sample.
-  private static final int LEAST_SIZE = 40_000;
+  /// A plan's households may have been saved in parts, such as by county. The sample of a smaller
+  /// part is too small to show its luck.
+  private static final int LEAST_SIZE = 10_000;
 
   /// Enough to show an excess of 1%, and few enough that the least sample of a plan stands out.
   private static final double SAMPLED = 100_000;

@@ -37,6 +37,7 @@ import reach.study.Lab;
 /// too many on the start of the circle as a plan may.
 class SavedPlansTest {
   private static final int HOMES = 4_000_000;
+  private static final int COUNTIES = 32;
   private static final double LUCK = 1.037;
   private static final SketchSpec SPEC = Ask.seeded(0);
   private static final List<String> AGES =
@@ -77,11 +78,19 @@ class SavedPlansTest {
     double share = 0.94 * unreached.length / HOMES;
     int[] rival = Arrays.stream(homes).filter(_ -> random.nextDouble() < share).toArray();
     data.add("offer/rival", rival, abroad, elsewhere);
+    for (int county = 0; county < COUNTIES; county++) {
+      data.add("county/unreached/" + county, inCounty(unreached, county));
+      data.add("county/rival/" + county, inCounty(rival, county));
+    }
     PairSource source = data.source();
     lab = new Lab(source, dir);
     var table = new Int2IntOpenHashMap();
     IntStream.range(0, source.segments()).forEach(segment -> table.put(segment, 1_000));
     prices = new Prices.Listed(table);
+  }
+
+  private static int[] inCounty(int[] homes, int county) {
+    return Arrays.stream(homes).filter(home -> home % COUNTIES == county).toArray();
   }
 
   /// @param chosenOn the share of the circle on which its plan chose
@@ -151,9 +160,14 @@ class SavedPlansTest {
   }
 
   @Test
+  void whatItLeftIsFoundThoughItWasSavedByCounty() {
+    checkQuality(Ask.plan(COUNTIES).from("county/").allOf("state"));
+  }
+
+  @Test
   @ExpectedToFail("no segment of an open pool is tested")
   void whatItLeftIsFoundInAnOpenPool() {
-    checkQuality(Ask.plan(1).allOf("state").barring("broad/", "chain/", "most", "half"));
+    checkQuality(Ask.plan(1).allOf("state").barring("broad/", "chain/", "county/", "most", "half"));
   }
 
   private static void checkQuality(Ask ask) {
