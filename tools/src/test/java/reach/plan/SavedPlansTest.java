@@ -78,9 +78,14 @@ class SavedPlansTest {
     double share = 0.94 * unreached.length / HOMES;
     int[] rival = Arrays.stream(homes).filter(_ -> random.nextDouble() < share).toArray();
     data.add("offer/rival", rival, abroad, elsewhere);
+    int[] nearlyAll = lucky(homes, 0.8, 0.45, random);
+    int[] missed =
+        Arrays.stream(homes).filter(home -> Arrays.binarySearch(nearlyAll, home) < 0).toArray();
+    double less = 0.93 * missed.length / HOMES;
+    int[] others = Arrays.stream(homes).filter(_ -> random.nextDouble() < less).toArray();
     for (int county = 0; county < COUNTIES; county++) {
-      data.add("county/unreached/" + county, inCounty(unreached, county));
-      data.add("county/rival/" + county, inCounty(rival, county));
+      data.add("county/unreached/" + county, inCounty(missed, county), new int[] {abroad[county]});
+      data.add("county/rival/" + county, inCounty(others, county), new int[] {abroad[county]});
     }
     PairSource source = data.source();
     lab = new Lab(source, dir);
