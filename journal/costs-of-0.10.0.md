@@ -49,7 +49,7 @@ Nothing was timed at 2B pairs, or on many machines. The longest wait on `crowd` 
 
 ## Tests that changed
 
-- The limits of work in `WorkTest` rose by up to 1.98 times, and one in `NearTieTest` from 3.0M to 3.4M pairs. No limit of quality changed.
+- The limits of work in `WorkTest` rose by up to 1.98 times, and one in `NearTieTest` from 3.0M to 3.4M pairs. No limit of quality changed. A second reader checked those, but not two later rises of 8% for [smaller saved segments](fair-samples.md).
 - Tests of level 8's live behaviour went, since this build cannot write it. `ThinLinkTest` then ran at level 9 for the first time, and [found a fault](bugs/a-spool-competes-for-a-slow-link.md).
-- A second reader found three tests that had become less strict: `FreshCountTest`, `FollowerLevelsIT` and one in `StreamScenarioTest`. Each was made strict again.
+- A second reader found three tests that had become less strict: `FreshCountTest`, `FollowerLevelsIT` and one in `StreamScenarioTest`. Each was made strict again, though `FreshCountTest` now tests the guard alone.
 - `ChangesIT` failed in the first full run. Its harness restores from a copy of the place without the saved erasures, and that copy now had their receipts, so the restore rightly refused it. The copy leaves those out too.

@@ -24,7 +24,7 @@ Sketches grow by lengthening one arc, so they cannot use a comb. But a named seg
 
 If none of four starts is fair, an earlier plan chose on much of the circle, which happens only among a few million households. The plan is then proved, with no trust in any sample. One with a budget cannot be proved, so it takes the largest samples and exact counts.
 
-**The first version tested too few,** as an independent test of it showed. It took the 16 largest of all that were named by ID. So 16 large candidates hid a saved segment in the target, and one that a prefix offered was not tested. Plans got 93% of greedy, and said `proved`. The target and the candidates now have 16 each, and a selection that matches at most 1,000 counts as a list. That still left 2 plans of 20 at 94%, whose saved households were cut into counties of 37,000, under the least size that was tested. That size fell from 40,000 to 10,000.
+**The first version tested too few,** as an independent test of it showed. It took the 16 largest of all that were named by ID. So 16 large candidates hid a saved segment in the target, and one that a prefix offered was not tested. Plans got 93% of greedy, and said `proved`. The target and the candidates now have 16 each, and a selection that matches at most 1,000 counts as a list. That still left 2 plans of 20 at 94%, whose saved households were cut into counties of 37,000, under the least size that was tested. That size fell from 40,000 to 10,000, which adds 8% to the mean pairs of two rows of `WorkTest`, on `small` with new targets. Their budgets rose with it.
 
 **Left.** A saved segment in a larger pool, behind 16 larger ones, or in still smaller parts, is counted rightly, but not tested before the choice, so that fault remains there. Testing every rival would take 100,000 pairs for each. Ceilings and screens on a comb would mend it for all, and are untried. `SavedPlansTest.whatItLeftIsFoundInAnOpenPool` is expected to fail. An excess of under 1% goes unseen, and can be several times that in what the segment leaves.
 
